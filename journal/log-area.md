@@ -46,3 +46,10 @@ A second stamp among the slots would save one flush. It failed on paper: a log f
 a later count without the data's writes.
 
 The `msync` has its own open file, because Linux reports a writeback error once for each, and the data's flush must still see it.
+
+## A damaged log
+
+A fault test found that one flipped bit in the log stopped every start, that `backup` and `restore` copied it without a word, and that the only remedy lost the
+data since the last good backup. All three commands now run the log's own reader. `backup` keeps its output and fails, since refusing would leave the intact user data
+without a backup. `--discard-lock-log` sets the slot count to 0, which also covers damaged slot headers and a truncation inside the log. It does not require visible
+damage, because the check decodes no record, and a start could fail on one.

@@ -4,7 +4,8 @@ set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_servic
                     state_file.cpp)
 interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
-          nbd_channel.cpp partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
+          log_verification.cpp nbd_channel.cpp
+          partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
           tcp_connector.cpp tls_tunnel.cpp ${service_sources}
   LIBRARIES interlock_config interlock_lock_log interlock_shared_storage interlock_transport
             PkgConfig::gnutls PkgConfig::libnbd Threads::Threads)

@@ -120,6 +120,10 @@ Status DiskImage::accept_replacement(const ImageOptions& options,
 
 Status DiskImage::start_accepted_run(const PreviousImage& previous,
                                      const MetadataEditor& edit_metadata) {
+  if (options_.verify_log) {
+    INTERLOCK_RETURN_IF_ERROR(
+        options_.verify_log(get_metadata().log, std::bind_front(&ImageFile::read_data, &file_)));
+  }
   ImageMetadata metadata = get_metadata();
   INTERLOCK_RETURN_IF_ERROR(edit_metadata(previous, metadata));
   const ImageMetadata replaced =
@@ -165,7 +169,7 @@ Status DiskImage::open_file(FormatPolicy policy) {
   INTERLOCK_RETURN_IF_ERROR(file_.lock_file(options_.file));
   // The previous holder of the lock may have changed the state file.
   INTERLOCK_RETURN_IF_ERROR(load_recorded_position());
-  INTERLOCK_RETURN_IF_ERROR(file_.load_metadata(options_.file));
+  INTERLOCK_RETURN_IF_ERROR(file_.load_metadata(options_.file, options_.should_discard_log));
   if (!file_.is_formatted() && !may_format()) {
     return absence;
   }
@@ -184,7 +188,8 @@ Status DiskImage::open_file(FormatPolicy policy) {
         fmt::format("it has {} bytes of data, and cannot shrink to disk.size = {}",
                     metadata.data_size, options_.data_size));
   }
-  INTERLOCK_RETURN_IF_ERROR(log_chunks_.load_headers(file_, options_.file));
+  INTERLOCK_RETURN_IF_ERROR(log_chunks_.load_headers(
+      metadata.log, std::bind_front(&ImageFile::read_data, &file_), options_.file));
   const Result<ImageLocation> location =
       read_image_location(file_.get_descriptor(), options_.file, options_.address);
   INTERLOCK_RETURN_IF_ERROR(location.get_status());
@@ -349,24 +354,14 @@ int DiskImage::commit_log_chunk(std::uint64_t index) {
 }
 
 int DiskImage::read_log(std::uint64_t offset, std::span<char> buffer) {
-  while (!buffer.empty()) {
-    const std::span<char> part =
-        buffer.first(std::min(buffer.size(), kLogChunkSize - offset % kLogChunkSize));
-    if (const std::optional<std::uint64_t> body_offset = locate_log_byte(offset); !body_offset) {
-      read_initial_log(offset, part);
-    } else if (const int error = read_data(*body_offset, part)) {
-      return error;
-    }
-    offset += part.size();
-    buffer = buffer.subspan(part.size());
-  }
-  return 0;
+  return log_chunks_.read_range(log_offset_, std::bind_front(&DiskImage::read_data, this), offset,
+                                buffer);
 }
 
 int DiskImage::write_log(std::uint64_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
     const std::string_view part = bytes.substr(0, kLogChunkSize - offset % kLogChunkSize);
-    const std::optional<std::uint64_t> body_offset = locate_log_byte(offset);
+    const std::optional<std::uint64_t> body_offset = log_chunks_.locate_byte(log_offset_, offset);
     INTERLOCK_CHECK(body_offset.has_value(), "the log has no chunk at offset={}", offset);
     if (const int error = write_body(*body_offset, part)) {
       return error;
@@ -375,14 +370,6 @@ int DiskImage::write_log(std::uint64_t offset, std::string_view bytes) {
     bytes.remove_prefix(part.size());
   }
   return 0;
-}
-
-std::optional<std::uint64_t> DiskImage::locate_log_byte(std::uint64_t offset) const {
-  const std::optional<std::uint64_t> slot_index = log_chunks_.find_slot(offset / kLogChunkSize);
-  if (!slot_index) {
-    return std::nullopt;
-  }
-  return log_offset_ + *slot_index * kLogSlotSize + kLogSlotHeaderSize + offset % kLogChunkSize;
 }
 
 int DiskImage::flush_log() {

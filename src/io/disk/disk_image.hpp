@@ -22,6 +22,9 @@ struct ImageOptions {
   std::filesystem::path state_file;
   std::string address;                // At which the image is served.
   std::filesystem::path config_file;  // Named in refusals.
+  // The next two are for an acceptance. An error of `verify_log` ends it before any change.
+  bool should_discard_log = false;
+  std::function<Status(const LogPlacement&, const BodyReader&)> verify_log;
 };
 
 // In every image of a cluster, the epoch is at most this multiple of the metadata's sequence. So a
@@ -127,8 +130,6 @@ class DiskImage {
   bool may_repeat_tokens(const ImagePosition& seen) const;
   Status start_run(ImageMetadata metadata);
   Status make_refusal(StatusCode code, std::string_view cause, std::string_view options = "") const;
-  // Returns the offset in the body, or nothing if the chunk has never been written.
-  std::optional<std::uint64_t> locate_log_byte(std::uint64_t offset) const;
   int write_body(std::uint64_t offset, std::string_view bytes);
   int synchronize_data();
   int synchronize_log();

@@ -1,5 +1,6 @@
 #include "disk/image_backup.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <cstdio>
@@ -8,6 +9,7 @@
 #include "base/status_macros.hpp"
 #include "disk/backup_format.hpp"
 #include "disk/blocking_read.hpp"
+#include "disk/log_verification.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
@@ -41,6 +43,51 @@ Status verify_snapshot(std::string_view header) {
         "the served image is empty, since no node has ever joined on it; is its volume mounted"};
   }
   return {};
+}
+
+// `descriptor` has the first slot of the log at `slots_offset`.
+Status verify_saved_log(LogPlacement placement, int descriptor, std::uint64_t slots_offset,
+                        const std::filesystem::path& backup_file) {
+  placement.offset = slots_offset;
+  const Status status =
+      verify_lock_log(placement, std::bind_front(posix::read_range, descriptor), backup_file);
+  return status.is_ok() ? status
+                        : Status(StatusCode::io_error,
+                                 "the backup has all user data, but its lock log failed the "
+                                 "verification, so `restore` may need --discard-lock-log: " +
+                                     status.get_message());
+}
+
+// `placement` is set by the first call of `read_image`.
+Result<std::uint64_t> stream_backup(const StreamReader& read_image, const LogPlacement& placement) {
+  posix::FileDescriptor log_copy;
+  int copy_error = 0;
+  std::uint64_t size = 0;
+  const auto write_output = [&](std::string_view bytes) {
+    const std::uint64_t offset = std::exchange(size, size + bytes.size());
+    if (const std::uint64_t log_start = kDataOffset + placement.offset;
+        placement.slot_count != 0 && size > log_start && copy_error == 0) {
+      if (!log_copy.is_open()) {
+        std::error_code error;
+        log_copy = posix::FileDescriptor(::open(std::filesystem::temp_directory_path(error).c_str(),
+                                                O_RDWR | O_TMPFILE | O_CLOEXEC, 0600));
+      }
+      copy_error = log_copy.is_open()
+                       ? posix::write_stream(log_copy.get(),
+                                             bytes.substr(std::max(log_start, offset) - offset))
+                       : errno;
+    }
+    const int error = posix::write_stream(STDOUT_FILENO, bytes);
+    return error == 0 ? Status() : posix::make_file_error("write", "the standard output", error);
+  };
+  Result<std::uint64_t> data_size = encode_backup(read_image, write_output, kStandardStreamName);
+  INTERLOCK_RETURN_IF_ERROR(data_size.get_status());
+  if (copy_error != 0) {
+    return posix::make_file_error("verify the lock log of the complete backup in", "TMPDIR",
+                                  copy_error);
+  }
+  INTERLOCK_RETURN_IF_ERROR(verify_saved_log(placement, log_copy.get(), 0, kStandardStreamName));
+  return data_size;
 }
 
 // Returns whether the backup had a checksum.
@@ -94,20 +141,20 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
       positions_by_image.empty() ? positions_by_image[0] : positions_by_image.begin()->second;
   NbdChannel channel(config, ExportKind::snapshot, MemberId::none, kSilenceTimeout, positions);
   std::uint64_t offset = 0;
+  LogPlacement placement;
   const auto read_image = [&](std::size_t size) -> Result<std::string> {
     Result<std::string> bytes = read_snapshot(channel, offset, size);
     if (std::exchange(offset, offset + size) == 0 && bytes.is_ok()) {
       INTERLOCK_RETURN_IF_ERROR(verify_snapshot(*bytes));
       INTERLOCK_RETURN_IF_ERROR(survey_verdict);
+      if (const Result<ImageMetadata> metadata = decode_metadata(*bytes); metadata.is_ok()) {
+        placement = metadata->log;
+      }
     }
     return bytes;
   };
   if (backup_file == kStandardStreamName) {
-    const auto write_output = [](std::string_view bytes) {
-      const int error = posix::write_stream(STDOUT_FILENO, bytes);
-      return error == 0 ? Status() : posix::make_file_error("write", "the standard output", error);
-    };
-    return encode_backup(read_image, write_output, backup_file);
+    return stream_backup(read_image, placement);
   }
   if (std::error_code error; exists(symlink_status(backup_file, error))) {
     return make_image_error(StatusCode::invalid_argument, backup_file, "it already exists");
@@ -119,6 +166,9 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
   INTERLOCK_RETURN_IF_ERROR(data_size.get_status());
   INTERLOCK_RETURN_IF_ERROR(copy.finish_writing());
   INTERLOCK_RETURN_IF_ERROR(copy.publish_file());
+  const posix::FileDescriptor file(::open(backup_file.c_str(), O_RDONLY | O_CLOEXEC));
+  INTERLOCK_RETURN_IF_ERROR(
+      verify_saved_log(placement, file.get(), kDataOffset + placement.offset, backup_file));
   return data_size;
 }
 

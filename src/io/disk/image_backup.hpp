@@ -14,6 +14,9 @@ inline constexpr std::string_view kStandardStreamName = "-";
 // error it does not exist either. Fails unless the image contains all of `node_positions`, none of
 // which is the empty position. If nothing disproves the image, it then fails unless
 // `survey_verdict` is ok. Returns the size of the user data.
+//
+// One error leaves a complete backup, whose user data is still worth having: a lock log that fails
+// its verification. For that, a streamed backup needs a temporary file of the log's size.
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     std::span<const ImagePosition> node_positions,
                                     const std::filesystem::path& backup_file,

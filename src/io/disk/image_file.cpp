@@ -64,7 +64,7 @@ Status make_image_error(StatusCode code, const std::filesystem::path& path,
   return {code, fmt::format("disk image {}: {}", escape_bytes(path.native()), cause)};
 }
 
-Status ImageFile::load_metadata(const std::filesystem::path& path) {
+Status ImageFile::load_metadata(const std::filesystem::path& path, bool should_discard_log) {
   struct stat attributes {};
   if (::fstat(file_.get(), &attributes) != 0) {
     return posix::make_file_error("read the attributes of", path);
@@ -89,9 +89,18 @@ Status ImageFile::load_metadata(const std::filesystem::path& path) {
   if (!status.is_ok() && read_error != 0) {
     return posix::make_file_error("read", path, read_error);
   }
+  if (should_discard_log) {
+    metadata_.log = {};
+  }
   if (status.is_ok() && file_size < kDataOffset + get_body_size(metadata_)) {
-    return make_refusal(path, fmt::format("it was truncated from {} to {} bytes",
-                                          kDataOffset + get_body_size(metadata_), file_size));
+    return make_refusal(
+        path,
+        fmt::format("it was truncated from {} to {} bytes{}",
+                    kDataOffset + get_body_size(metadata_), file_size,
+                    file_size >= kDataOffset + metadata_.data_size
+                        ? ", inside its lock log. Restore a backup, or keep the data and drop "
+                          "every persistent lock with `interlock accept-image --discard-lock-log`"
+                        : ""));
   }
   return status;
 }

@@ -24,8 +24,9 @@ class ImageFile {
  public:
   // Creates a missing file, and locks the file that `path` names on return, whatever its content.
   Status lock_file(const std::filesystem::path& path);
-  // Follows lock_file(). Refuses an image that is damaged or truncated.
-  Status load_metadata(const std::filesystem::path& path);
+  // Follows lock_file(). Refuses an image that is damaged or truncated. With
+  // `should_discard_log` the metadata gets no slots, and resize_file() removes them.
+  Status load_metadata(const std::filesystem::path& path, bool should_discard_log = false);
   int get_descriptor() const { return file_.get(); }
 
   // False if the file is new, or its formatting was interrupted.

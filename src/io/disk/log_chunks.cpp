@@ -35,11 +35,11 @@ void read_initial_log(std::uint64_t offset, std::span<char> buffer) {
   }
 }
 
-Status LogChunks::load_headers(const ImageFile& file, const std::filesystem::path& path) {
-  const LogPlacement& log = file.get_metadata().log;
+Status LogChunks::load_headers(const LogPlacement& log, const BodyReader& read_body,
+                               const std::filesystem::path& path) {
   std::string header = encode_slot_header(0, 0);
   for (std::uint64_t slot_index = 0; slot_index < log.slot_count; ++slot_index) {
-    if (const int error = file.read_data(log.offset + slot_index * kLogSlotSize, header)) {
+    if (const int error = read_body(log.offset + slot_index * kLogSlotSize, header)) {
       return posix::make_file_error("read", path, error);
     }
     std::uint64_t chunk_index = 0;
@@ -48,7 +48,9 @@ Status LogChunks::load_headers(const ImageFile& file, const std::filesystem::pat
     if (header != encode_slot_header(slot_index, chunk_index) || find_slot(chunk_index)) {
       return make_image_error(
           StatusCode::invalid_argument, path,
-          fmt::format("the header of slot {} of its lock log is damaged; restore a backup",
+          fmt::format("the header of slot {} of its lock log is damaged. Restore a backup, or keep "
+                      "the data and drop every persistent lock with `interlock accept-image "
+                      "--discard-lock-log`",
                       slot_index));
     }
     append_chunk(chunk_index);
@@ -70,6 +72,32 @@ std::optional<std::uint64_t> LogChunks::find_slot(std::uint64_t chunk_index) con
   const std::lock_guard lock(mutex_);
   const auto entry = slots_by_chunk_.find(chunk_index);
   return entry != slots_by_chunk_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+std::optional<std::uint64_t> LogChunks::locate_byte(std::uint64_t slots_offset,
+                                                    std::uint64_t offset) const {
+  const std::optional<std::uint64_t> slot_index = find_slot(offset / kLogChunkSize);
+  if (!slot_index) {
+    return std::nullopt;
+  }
+  return slots_offset + *slot_index * kLogSlotSize + kLogSlotHeaderSize + offset % kLogChunkSize;
+}
+
+int LogChunks::read_range(std::uint64_t slots_offset, const BodyReader& read_body,
+                          std::uint64_t offset, std::span<char> buffer) const {
+  while (!buffer.empty()) {
+    const std::span<char> part =
+        buffer.first(std::min(buffer.size(), kLogChunkSize - offset % kLogChunkSize));
+    if (const std::optional<std::uint64_t> body_offset = locate_byte(slots_offset, offset);
+        !body_offset) {
+      read_initial_log(offset, part);
+    } else if (const int error = read_body(*body_offset, part)) {
+      return error;
+    }
+    offset += part.size();
+    buffer = buffer.subspan(part.size());
+  }
+  return 0;
 }
 
 }  // namespace interlock::disk

@@ -8,6 +8,7 @@
 #include "cli/accepted_record.hpp"
 #include "cli/command.hpp"
 #include "disk/image_backup.hpp"
+#include "disk/log_verification.hpp"
 #include "disk/service_launcher.hpp"
 #include "posix/files.hpp"
 
@@ -19,6 +20,7 @@ using disk::FileOwner;
 struct AcceptanceOptions {
   std::filesystem::path config_file;
   bool should_format = false;
+  bool should_discard_log = false;
   std::optional<std::string> backup_file;
   std::optional<FencingToken> highest_token;
 };
@@ -62,6 +64,16 @@ Status provide_owned_file(const std::filesystem::path& path, FileOwner owner) {
   return file.publish_file();
 }
 
+Status verify_accepted_log(const std::filesystem::path& name, const disk::LogPlacement& placement,
+                           const disk::BodyReader& read_body) {
+  const Status status = disk::verify_lock_log(placement, read_body, name);
+  return status.is_ok()
+             ? status
+             : Status(status.get_code(),
+                      status.get_message() +
+                          ". Nothing was changed; this command also takes --discard-lock-log");
+}
+
 Status restore_image(const disk::ImageOptions& image, const std::string& backup_file,
                      FileOwner owner, const disk::DiskImage::MetadataEditor& edit_metadata) {
   const Result<disk::RestoreResult> result =
@@ -83,7 +95,9 @@ Status run_acceptance(const AcceptanceOptions& options) {
       survey_before_acceptance(*config, options.highest_token.has_value());
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
   INTERLOCK_RETURN_IF_ERROR(verify_service_stopped(*config));
-  const disk::ImageOptions image = disk::make_image_options(*config, options.config_file);
+  disk::ImageOptions image = disk::make_image_options(*config, options.config_file);
+  image.should_discard_log = options.should_discard_log;
+  image.verify_log = std::bind_front(verify_accepted_log, options.backup_file.value_or(image.file));
   const FileOwner owner = find_service_owner(*config, image);
   const auto edit_metadata = [&](const disk::PreviousImage& previous,
                                  disk::ImageMetadata& metadata) -> Status {
@@ -97,6 +111,11 @@ Status run_acceptance(const AcceptanceOptions& options) {
   INTERLOCK_RETURN_IF_ERROR(
       options.backup_file ? restore_image(image, *options.backup_file, owner, edit_metadata)
                           : disk::DiskImage::accept(image, options.should_format, edit_metadata));
+  if (options.should_discard_log) {
+    fmt::print(
+        "Discarded the lock log, and so every persistent lock. Resolve or lock again each prepared "
+        "transaction before other work starts.\n");
+  }
   fmt::print(
       "{} is now the cluster's image, and every earlier incarnation is fenced. Start the disk "
       "service.\n",
@@ -106,6 +125,8 @@ Status run_acceptance(const AcceptanceOptions& options) {
 
 void add_acceptance_options(CLI::App& command, AcceptanceOptions& options) {
   add_config_option(command, options.config_file);
+  command.add_flag("--discard-lock-log", options.should_discard_log,
+                   "Drop a damaged lock log, and so every persistent lock; keep the user data");
   command
       .add_option_function<std::int64_t>(
           "--highest-token", [&options](std::int64_t token) { options.highest_token = token; },
