@@ -33,6 +33,31 @@ bool GuardPlacer::try_guard_locks(MemberId departed) {
   return guarded_members_.contains(departed);
 }
 
+bool GuardPlacer::covers_departures() const {
+  return std::ranges::all_of(context_.view.departures, [this](const Departure& departure) {
+    return (!departure.needs_recovery && departure.member > context_.self) ||
+           repaired_members_.contains(departure.member);
+  });
+}
+
+std::uint64_t GuardPlacer::request_guards(std::string_view name) {
+  std::uint64_t visited_count = 0;
+  visit_modes(kAllModesMask, [&](Mode mode) {
+    store_.visit_name(name, mode, [&](PoolIndex lock) {
+      request_missing_guard(lock);
+      ++visited_count;
+      return true;
+    });
+  });
+  return visited_count;
+}
+
+void GuardPlacer::request_missing_guard(PoolIndex lock) {
+  if (!custody_.has_flag(lock, kHasGuard | kHasPendingGuard) && needs_guard(lock)) {
+    request_guard(store_.get_lock(lock).id, {AdoptionKind::guard});
+  }
+}
+
 // Any member may finish a departure that needs no recovery, since it has no lock in the log. The
 // scan keeps a violation of that from leaving a lock without a guard for good.
 void GuardPlacer::install_view(const View& previous_view) {
@@ -118,11 +143,8 @@ void GuardPlacer::run_scan_slice() {
     needs_scan_ = false;
     scanned_members_ = repaired_members_;
   }
-  cursor_ = store_.scan_locks(cursor_.value_or(0), 4 * context_.slice_size, [this](PoolIndex lock) {
-    if (!custody_.has_flag(lock, kHasGuard | kHasPendingGuard) && needs_guard(lock)) {
-      request_guard(store_.get_lock(lock).id, {AdoptionKind::guard});
-    }
-  });
+  cursor_ = store_.scan_locks(cursor_.value_or(0), 4 * context_.slice_size,
+                              [this](PoolIndex lock) { request_missing_guard(lock); });
   if (!cursor_) {
     await_guards([this, members = scanned_members_] {
       guarded_members_.insert(members.begin(), members.end());

@@ -28,6 +28,10 @@ class GuardPlacer {
   // Returns whether each orphan, and each lock of the repaired `departed`, has had its guard since
   // the first call for that member.
   bool try_guard_locks(MemberId departed);
+  // Whether try_guard_locks() has been called for each departure that may have a lock in the log.
+  bool covers_departures() const;
+  // Requests the missing guards on `name` ahead of the scan. Returns the number of visited locks.
+  std::uint64_t request_guards(std::string_view name);
   void install_view(const View& previous_view);
 
   // Returns the guard of `lock`, or LockId::none, and leaves its release to the caller.
@@ -47,6 +51,7 @@ class GuardPlacer {
   };
 
   bool needs_guard(PoolIndex lock) const;
+  void request_missing_guard(PoolIndex lock);
   bool is_window_full() const;
   bool can_scan() const { return (cursor_ || needs_scan_) && unsent_placements_.empty(); }
   bool is_finished(const Placement& placement) const;

@@ -78,6 +78,13 @@ void Keeper::handle_message(MemberId sender, const KeeperQuery& query) {
   enqueue_request(sender, query);
 }
 
+void Keeper::handle_message(MemberId sender, const GuardDemandMessage& message) {
+  if (message.epoch == context_.view.epoch) {
+    require_valid_request(is_keeper_, "reached another member");
+    demands_.emplace_back(sender, message);
+  }
+}
+
 void Keeper::handle_log_reply(LogReply reply) {
   if (store_) {
     store_->handle_reply(context_.now, reply);
@@ -90,6 +97,9 @@ void Keeper::install_view(const View& previous_view) {
   const auto has_departed = [&](const auto& entry) { return !view.contains(entry.first); };
   std::erase_if(incomplete_requests_, has_departed);
   std::erase_if(requests_, has_departed);
+  if (view.epoch != previous_view.epoch) {
+    demands_.clear();
+  }
   std::erase_if(departure_sequences_,
                 [&](const auto& entry) { return !view.has_departure(entry.first); });
   if (tables_) {
@@ -116,14 +126,18 @@ bool Keeper::can_decide_request() const {
          std::ranges::none_of(context_.view.departures, may_answer);
 }
 
+bool Keeper::can_decide_demand() const {
+  return !demands_.empty() && tables_.value().guards.covers_departures();
+}
+
 bool Keeper::has_durable_decision() const {
   return store_ && !decisions_.empty() &&
          decisions_.front().sequence <= store_->get_durable_sequence();
 }
 
 MonotonicTime Keeper::compute_next_deadline() const {
-  if (can_load_log() ||
-      (tables_ && (can_decide_request() || has_durable_decision() || tables_->guards.has_work()))) {
+  if (can_load_log() || (tables_ && (can_decide_request() || can_decide_demand() ||
+                                     has_durable_decision() || tables_->guards.has_work()))) {
     return context_.now;
   }
   if (store_ && !tables_ && (store_->is_loaded() || !store_->get_damage().is_ok())) {
@@ -147,6 +161,7 @@ void Keeper::run_timers() {
       finish_decision(std::move(decision));
     }
     decide_requests();
+    decide_demands();
     tables_->guards.run_slice();
   }
   if (store_->get_next_deadline() <= context_.now) {
@@ -183,12 +198,31 @@ void Keeper::decide_requests() {
   }
 }
 
+// The reply waits for the log too, since a lock whose end is not durable may return.
+void Keeper::decide_demands() {
+  KeeperTables& tables = tables_.value();
+  for (std::uint64_t visited_count = 0; visited_count < context_.slice_size && can_decide_demand();
+       demands_.pop_front()) {
+    const auto& [sender, demand] = demands_.front();
+    for (const std::string& name : demand.names) {
+      visited_count += 1 + tables.guards.request_guards(name);
+    }
+    decisions_.push_back(
+        {tables.store.get_appended_sequence(), sender, {}, GuardDemandDoneMessage{demand.epoch}});
+  }
+}
+
 void Keeper::finish_decision(Decision decision) {
+  GuardPlacer& guards = tables_.value().guards;
+  if (decision.demand_reply) {
+    return guards.await_guards([this, sender = decision.sender, reply = *decision.demand_reply] {
+      context_.send(sender, reply);
+    });
+  }
   RequestEffects& effects = decision.effects;
   if (effects.ended_guards.empty() && effects.new_orphans.empty()) {
     return send_reply(decision.sender, std::move(effects.reply));
   }
-  GuardPlacer& guards = tables_.value().guards;
   Acknowledgements& acknowledgements = requester_.get_acknowledgements();
   const PoolIndex acknowledgement = acknowledgements.create_record(
       [this, sender = decision.sender, reply = std::move(effects.reply)] {

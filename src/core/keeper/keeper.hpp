@@ -5,6 +5,7 @@
 
 #include "keeper/keeper_tables.hpp"
 #include "membership/membership.hpp"
+#include "protocol/takeover_messages.hpp"
 
 namespace interlock {
 
@@ -20,6 +21,7 @@ class Keeper {
   void handle_message(MemberId sender, const LockChangeRequest& request);
   void handle_message(MemberId sender, const ClaimRequest& request);
   void handle_message(MemberId sender, const KeeperQuery& query);
+  void handle_message(MemberId sender, const GuardDemandMessage& message);
   void handle_log_reply(LogReply reply);
   std::vector<LogRequest>& get_log_requests() { return log_outbox_.requests; }
   void install_view(const View& previous_view);
@@ -43,6 +45,7 @@ class Keeper {
     LogSequence sequence = 0;
     MemberId sender = MemberId::none;
     RequestEffects effects;
+    std::optional<GuardDemandDoneMessage> demand_reply;  // It replaces `effects`.
   };
 
   void enqueue_request(MemberId sender, Request request);
@@ -50,7 +53,9 @@ class Keeper {
   bool can_load_log() const;
   bool can_decide_request() const;
   bool has_durable_decision() const;
+  bool can_decide_demand() const;
   void decide_requests();
+  void decide_demands();
   void finish_decision(Decision decision);
   void send_reply(MemberId receiver, KeeperReply reply) const;
 
@@ -64,7 +69,8 @@ class Keeper {
   std::optional<KeeperTables> tables_;  // Once the store is loaded.
   std::map<MemberId, LockChangeRequest> incomplete_requests_;
   std::deque<std::pair<MemberId, Request>> requests_;
-  std::deque<Decision> decisions_;  // They wait for the log.
+  std::deque<std::pair<MemberId, GuardDemandMessage>> demands_;  // Of the current epoch.
+  std::deque<Decision> decisions_;                               // They wait for the log.
   // Of the last record that may have ended a lock of a departure.
   std::map<MemberId, LogSequence> departure_sequences_;
 };

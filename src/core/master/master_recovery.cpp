@@ -130,9 +130,14 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   };
   is_exact |=
       queues_.find_holder(heads, get_mode_bit(record.mode) & kWriterModes, may_be_adopted) != 0;
+  // A guard is granted beside any lock, so it does not show that the record is outdated.
+  const auto rules_out_record = [&](const MasterLock& lock) {
+    return is_member(lock) && !may_be_guard(lock);
+  };
   Mode mode = Mode::NL;
   visit_modes(get_modes_up_to(record.mode), [&](Mode candidate) {
-    if (is_exact || queues_.find_holder(heads, get_conflict_mask(candidate), is_member) == 0) {
+    if (is_exact ||
+        queues_.find_holder(heads, get_conflict_mask(candidate), rules_out_record) == 0) {
       mode = combine_modes(mode, candidate);
     }
   });
@@ -252,8 +257,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
     const bool is_member = context_.view.contains(holder.owner);
     if (!is_member) {
       check_expired(holder.owner);
-    } else if (ignores_guards && holder.is_persistent &&
-               holder.owner == context_.view.get_keeper()) {
+    } else if (ignores_guards && may_be_guard(holder)) {
       return false;
     }
     return !is_guard && adoption.predecessor != LockReference{holder.owner, holder.id} &&

@@ -46,6 +46,42 @@ TEST_F(PreparedTransactionTest, RefusesInvalidCalls) {
   EXPECT_EQ(prepare_transaction(1, holder, "second"), StatusCode::invalid_argument);
 }
 
+TEST(ColdStartTest, AnswersRequestsBeforeEveryOrphanHasItsGuard) {
+  constexpr std::size_t kLockCount = 4000;
+  PreparedCluster cluster(
+      {.engine = {.slice_size = 8}, .network = {.min_delay = 1ms, .max_delay = 1ms}});
+  const TransactionHandle transaction = cluster.begin_transaction(1);
+  const PreparedCluster::Outcome* last_outcome = nullptr;
+  for (std::size_t index = 0; index < kLockCount; ++index) {
+    last_outcome =
+        &cluster.request_lock(1, transaction, {fmt::format("row/{}", index)}, {.persistent = true});
+    cluster.get_scheduler().run_for(100us);
+  }
+  ASSERT_EQ(cluster.wait_for_status(*last_outcome), StatusCode::ok);
+  cluster.get_scheduler().run_for(1s);
+  Random random(0);
+  cluster.cut_power(0b111, random);
+  cluster.start_node(0);
+  cluster.get_scheduler().run_for(1ms);
+  cluster.start_node(1);
+  cluster.start_node(2);
+  const auto count_guards = [&] {
+    std::uint64_t count = 0;
+    for (const NodeId node : {0, 1, 2}) {
+      count += cluster.get_engine(node).get_statistics().orphan_count;
+    }
+    return count;
+  };
+  cluster.wait_until([&] { return count_guards() > kLockCount / 10; });
+
+  const auto try_lock = [&](const std::string& name) {
+    return cluster.wait_for_status(cluster.request_lock(2, {}, {name}, {.no_wait = true}));
+  };
+  EXPECT_EQ(try_lock("unused"), StatusCode::ok);
+  EXPECT_EQ(try_lock(fmt::format("row/{}", kLockCount - 1)), StatusCode::conflict);
+  EXPECT_LT(count_guards(), kLockCount * 3 / 4);
+}
+
 TEST_F(PreparedTransactionTest, UsedGlobalIdLeavesLocksPlain) {
   create_orphaned_transaction("id", {{"first"}});
   const TransactionHandle refused = cluster_.acquire_locks(2, {{"second"}});
