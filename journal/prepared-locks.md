@@ -53,7 +53,38 @@ retained locks and frozen names cover the gap. A restored record may list no inc
 - **A guard may end the last holder's lock only once the orphan is durable.** Otherwise the next keeper takes the lock for held, and nothing covers it.
 - **The end of a prepared transaction reaches the masters only after the log.** A per-lock release still goes to both at once, because programs rely
   on a later request of the same node seeing it.
+- **A plain adoption beside a persistent lock must be in the log.** The orphan gets its guard at once. If the handler's node then fails, only the log can tell
+  the next handler's adoption from one that would bypass the orphan (REC-30).
+- **A guard proves nothing about other locks.** A new master drops a witness record that conflicts with a member's lock, as outdated. A guard is granted
+  beside any lock, so it does not count.
+- **A recovery may wait only for its own member's changes.** It first waited for the whole log, so a full file system blocked plain locks after any failure.
+
+## Cold start
+
+Guards cost the keeper about 2 µs each, so 2 million take 4 s after the load of the log. Three ways to grant earlier were compared. A Bloom filter of
+the logged names needs megabytes per master, and a second path for its false positives. Guarding shard by shard leaves the last shard as late as before.
+The chosen *guard demand* asks the keeper about exactly the names that requests await, as a restore demand asks the members. It costs each
+such request one round trip behind the guards in flight.
+
+## Measurements
+
+A release build, 4 embedded nodes on 5 CPUs of a loaded host, and 2 million persistent EX locks in transactions of 10. Each node requests a new name every
+2 ms. Version 0.3.2 was measured with 3 nodes and 2.2 million locks in transactions of 500. Each number is from one run.
+
+| | 0.3.2 | Now |
+|---|--:|--:|
+| Process memory per lock, bytes | 1,329 | 531 |
+| The same after a cold start, as orphans | lost | 424 |
+| Crash of a node: its recovery, s | 7.7 | 2.1 |
+| Crash: longest unrelated request, ms | 460 | 132 |
+| Rejoin: longest unrelated request, ms | 4,290 | 13 |
+| Cold start: first grant, s | lost | 2.5 |
 
 ## What it does not fix
+
+`src/core` did not shrink. About 1,900 lines of registry, snapshots and inheritance are gone, but the log has 2,300, and the keeper and the prepare calls 2,100.
+
+The target of 400 bytes per lock is missed: the keeper's table adds about 125 to what a plain lock costs. The keeper has all orphans, and recovers them alone.
+
 
 REC-38 is a limit of the membership record, which has no room for a 321st departure. The log changes nothing there.

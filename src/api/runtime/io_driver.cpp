@@ -107,6 +107,7 @@ void IoDriver::send_log_requests() {
     }
     tasks_.post_task([this, reply = std::move(reply)]() mutable {
       if (get_node_state(engine_) == NodeState::member) {
+        report_log_failure(reply);
         engine_.receive_log_reply(std::move(reply));
       }
     });
@@ -114,6 +115,19 @@ void IoDriver::send_log_requests() {
   open_log_device();
   for (LogRequest& request : std::exchange(engine_.get_log_requests(), {})) {
     shared_storage::submit_log_request(*log_device_, std::move(request), post_reply);
+  }
+}
+
+// The keeper repeats a failed request, and others may succeed meanwhile.
+void IoDriver::report_log_failure(const LogReply& reply) {
+  constexpr Duration kReportInterval = std::chrono::seconds(10);
+  if (reply.outcome != LogOutcome::failed) {
+    return;
+  }
+  if (const MonotonicTime now = posix::read_boot_clock(); now >= next_log_failure_report_time_) {
+    next_log_failure_report_time_ = now + kReportInterval;
+    log_.get_logger().warn(
+        "an operation on the lock log has failed, so persistent locks may wait: {}", reply.bytes);
   }
 }
 

@@ -68,6 +68,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   void post_control_reply(ControlReply reply);
   bool is_device_stalled() const;
   void send_log_requests();
+  void report_log_failure(const LogReply& reply);
   void open_log_device();
   void post_agent_result(AgentResult result);
   void handle_partial_input(MemberId sender) override;
@@ -87,6 +88,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<shared_storage::StorageBackend> storage_;
   std::unique_ptr<shared_storage::DataDevice> log_device_;  // Exists while data_device_ does.
+  MonotonicTime next_log_failure_report_time_;
   std::unique_ptr<shared_storage::DataDevice> data_device_;
   fencing::AgentRunner agents_;
 };

@@ -88,6 +88,8 @@ void Keeper::handle_message(MemberId sender, const GuardDemandMessage& message) 
 void Keeper::handle_log_reply(LogReply reply) {
   if (store_) {
     store_->handle_reply(context_.now, reply);
+    storage_error_time_ =
+        store_->get_storage_error().empty() ? kNever : std::min(storage_error_time_, context_.now);
   }
 }
 
@@ -100,8 +102,9 @@ void Keeper::install_view(const View& previous_view) {
   if (view.epoch != previous_view.epoch) {
     demands_.clear();
   }
-  std::erase_if(departure_sequences_,
-                [&](const auto& entry) { return !view.has_departure(entry.first); });
+  std::erase_if(holder_sequences_, [&](const auto& entry) {
+    return has_departed(entry) && !view.has_departure(entry.first);
+  });
   if (tables_) {
     tables_->custody.erase_departed_claims();
     tables_->guards.install_view(previous_view);
@@ -185,16 +188,23 @@ void Keeper::decide_requests() {
     const auto& [sender, request] = requests_.front();
     tables.visited_count += kVisitsPerRequest;
     RequestEffects effects;
+    MemberId holder = sender;
+    const LogSequence previous_sequence = tables.store.get_appended_sequence();
     if (const auto* const changes = std::get_if<LockChangeRequest>(&request)) {
       effects = apply_changes(tables, sender, *changes);
     } else if (const auto* const claim = std::get_if<ClaimRequest>(&request)) {
       effects = select_claim(tables, sender, *claim);
     } else {
       effects = answer_query(tables, std::get<KeeperQuery>(request));
+      holder = std::get<KeeperQuery>(request).departed;
     }
     effects.reply.number = std::visit([](const auto& message) { return message.number; }, request);
     tables.store.commit_changes();
-    decisions_.push_back({tables.store.get_appended_sequence(), sender, std::move(effects)});
+    const LogSequence sequence = tables.store.get_appended_sequence();
+    if (sequence != previous_sequence) {
+      holder_sequences_[holder] = sequence;
+    }
+    decisions_.push_back({sequence, context_.now, sender, std::move(effects)});
   }
 }
 
@@ -207,8 +217,11 @@ void Keeper::decide_demands() {
     for (const std::string& name : demand.names) {
       visited_count += 1 + tables.guards.request_guards(name);
     }
-    decisions_.push_back(
-        {tables.store.get_appended_sequence(), sender, {}, GuardDemandDoneMessage{demand.epoch}});
+    decisions_.push_back({tables.store.get_appended_sequence(),
+                          context_.now,
+                          sender,
+                          {},
+                          GuardDemandDoneMessage{demand.epoch}});
   }
 }
 
@@ -256,9 +269,14 @@ bool Keeper::try_guard_locks(MemberId departed) {
   if (!tables_ || !tables_->guards.try_guard_locks(departed)) {
     return false;
   }
-  const LockStore& store = tables_->store;
-  return departure_sequences_.try_emplace(departed, store.get_appended_sequence()).first->second <=
-         store.get_durable_sequence();
+  const auto sequence = holder_sequences_.find(departed);
+  return sequence == holder_sequences_.end() ||
+         sequence->second <= tables_->store.get_durable_sequence();
+}
+
+Duration Keeper::get_log_stall_age() const {
+  const MonotonicTime decision_time = decisions_.empty() ? context_.now : decisions_.front().time;
+  return context_.now - std::min({context_.now, decision_time, storage_error_time_});
 }
 
 LockDescription Keeper::describe_lock(PoolIndex lock) const {

@@ -36,6 +36,8 @@ class Keeper {
   // As LockTable::describe_lock(), with the original transaction of a persistent lock, and the
   // label of an orphan. Any member may call it.
   LockDescription describe_lock(PoolIndex lock) const;
+  // For how long a decision has awaited the log, or the storage has refused its requests.
+  Duration get_log_stall_age() const;
   // Returns null unless this node is the keeper, and has loaded the log.
   const LockStore* find_store() const { return tables_ ? &tables_->store : nullptr; }
 
@@ -43,6 +45,7 @@ class Keeper {
   using Request = std::variant<LockChangeRequest, ClaimRequest, KeeperQuery>;
   struct Decision {
     LogSequence sequence = 0;
+    MonotonicTime time;
     MemberId sender = MemberId::none;
     RequestEffects effects;
     std::optional<GuardDemandDoneMessage> demand_reply;  // It replaces `effects`.
@@ -71,8 +74,9 @@ class Keeper {
   std::deque<std::pair<MemberId, Request>> requests_;
   std::deque<std::pair<MemberId, GuardDemandMessage>> demands_;  // Of the current epoch.
   std::deque<Decision> decisions_;                               // They wait for the log.
-  // Of the last record that may have ended a lock of a departure.
-  std::map<MemberId, LogSequence> departure_sequences_;
+  // Of the last record that may have ended a lock of each member or departure.
+  std::map<MemberId, LogSequence> holder_sequences_;
+  MonotonicTime storage_error_time_ = kNever;  // When the current error began.
 };
 
 }  // namespace interlock

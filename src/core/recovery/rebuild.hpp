@@ -54,6 +54,8 @@ class Rebuild {
   void run_slice();
 
   bool is_complete() const { return step_ == Step::complete; }
+  // Whether every departure is repaired, and only the keeper's guards remain to be placed.
+  bool awaits_only_guards() const;
   RebuildProgress get_progress() const;
 
  private:

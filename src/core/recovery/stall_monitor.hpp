@@ -31,7 +31,10 @@ class StallMonitor {
 
   // The age of this node's oldest outstanding operation on the disk's data, or zero.
   void set_disk_operation_age(Duration age) { disk_operation_age_ = age; }
-  Duration get_disk_operation_age() const { return disk_operation_age_; }
+  // Also covers the lock log, if this node is the keeper.
+  Duration get_disk_operation_age() const {
+    return std::max(disk_operation_age_, roles_.keeper.get_log_stall_age());
+  }
 
   void run_timers() {
     if (context_.now >= next_check_time_) {
@@ -77,7 +80,8 @@ class StallMonitor {
       stalled_cursor_.reset();
       return;
     }
-    stalled_since_ = std::min(stalled_since_, context_.now);
+    const bool is_guarding = unusable_masters_ == 0 && rebuild_.awaits_only_guards();
+    stalled_since_ = is_guarding ? context_.now : std::min(stalled_since_, context_.now);
     if (context_.now - stalled_since_ >= kStallTimeout) {
       stalled_cursor_ = stalled_cursor_.value_or(0);
       roles_.retained_lock_client.fail_older(context_.now - kStallTimeout, StatusCode::retryable);
@@ -145,7 +149,7 @@ class StallMonitor {
   Roles roles_;
   Duration disk_operation_age_{};
   MonotonicTime next_check_time_;
-  MonotonicTime stalled_since_ = kNever;
+  MonotonicTime stalled_since_ = kNever;  // The placement of guards alone does not count.
   NodeMask unusable_masters_ = 0;
   MonotonicTime lease_expiry_;  // At the latest check.
   MonotonicTime renewal_time_;  // The check at which it last changed.

@@ -32,6 +32,8 @@ void SimulatedLogArea::run_step(const std::shared_ptr<Operation>& operation) {
   LogReply reply{request.id};
   if (disk_.get_storage().is_fenced(operation->issuer)) {
     reply.outcome = LogOutcome::fenced;
+  } else if (are_writes_refused_ && request.operation != LogOperation::read) {
+    reply = {request.id, LogOutcome::failed, "No space left on device"};
   } else if (!std::exchange(operation->is_cached, true)) {
     device_.execute_partially(request, generator_);
     return schedule_step(operation, draw_delay());

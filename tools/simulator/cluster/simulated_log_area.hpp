@@ -30,6 +30,9 @@ class SimulatedLogArea {
   // A planted fault: the storage confirms writes that it then only caches.
   void set_sync_ignored(bool is_ignored) { is_sync_ignored_ = is_ignored; }
 
+  // As on a full file system. Reads still succeed.
+  void set_writes_refused(bool are_refused) { are_writes_refused_ = are_refused; }
+
   // Counts the steps of all requests: their submission, their caching and their completion.
   std::uint64_t get_step_count() const { return step_count_; }
   MemoryLogDevice& get_device() { return device_; }
@@ -55,6 +58,7 @@ class SimulatedLogArea {
   std::set<MemberId> exited_members_;
   std::uint64_t step_count_ = 0;
   bool is_sync_ignored_ = false;
+  bool are_writes_refused_ = false;
 };
 
 }  // namespace interlock::simulator

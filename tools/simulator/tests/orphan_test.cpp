@@ -270,7 +270,7 @@ class RepairedDepartureTest : public testing::Test {
  protected:
   static constexpr int kPageCount = 200;
 
-  void recover_node() {
+  void recover_node(Duration handler_time = 1s) {
     ClientTransaction& transaction = cluster_.begin_transaction(3);
     for (const std::string prefix : {"@1/", "@3/"}) {
       for (int index = 0; index < kPageCount; ++index) {
@@ -281,7 +281,7 @@ class RepairedDepartureTest : public testing::Test {
     }
     cluster_.run_for(100ms);
     cluster_.get_injector().crash_node(3, true);
-    cluster_.run_for(1s);
+    cluster_.run_for(handler_time);
     cluster_.get_client().complete_recovery(0, departed_);
   }
 
@@ -306,9 +306,23 @@ TEST_F(RepairedDepartureTest, RetainsOnlyPersistentLocksUntilTheyHaveGuards) {
   EXPECT_EQ(cluster_.wait_for_outcome(request_lock("@1/row")), StatusCode::ok);
   EXPECT_LT(cluster_.get_engine(0).get_statistics().orphan_count, kPageCount);
   EXPECT_EQ(cluster_.wait_for_outcome(request_lock("@3/row")), StatusCode::ok);
+  EXPECT_LT(cluster_.get_engine(0).get_statistics().orphan_count, 2 * kPageCount);
   cluster_.wait_until([this] { return !has_departure(); });
   cluster_.run_for(100ms);
   EXPECT_TRUE(std::ranges::all_of(pages, &ClientLock::is_pending));
+}
+
+TEST_F(RepairedDepartureTest, SlowGuardsRefuseOnlyRequestsThatWaitForThem) {
+  recover_node(6s);
+  cluster_.get_injector().delay_links(get_node_bit(0), 150ms, 4s);
+  const ClientLock& page = request_lock("@3/page/99");
+  EXPECT_EQ(cluster_.wait_for_outcome(page), StatusCode::retryable);
+  // One delay can fall between two checks of the StallMonitor.
+  for (const std::string_view name : {"@1/row", "@1/other"}) {
+    cluster_.get_injector().cut_links(get_node_bit(2), get_node_bit(1), false, 700ms);
+    EXPECT_EQ(cluster_.wait_for_outcome(request_lock(name)), StatusCode::ok);
+  }
+  EXPECT_TRUE(has_departure());
 }
 
 // A second handler could replay the log over newer data.

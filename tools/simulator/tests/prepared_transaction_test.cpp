@@ -156,6 +156,26 @@ TEST_F(PreparedTransactionTest, RestoredRecordWithoutIncarnationsGrantsNothingFi
   EXPECT_EQ(try_lock(1, "row"), StatusCode::conflict);
 }
 
+TEST_F(PreparedTransactionTest, StalledLogDelaysOnlyRecoveryOfMemberWithUnsyncedChange) {
+  const TransactionHandle transaction = cluster_.acquire_locks(1, {{"@0/prepared"}});
+  ASSERT_EQ(prepare_transaction(1, transaction, "id"), StatusCode::ok);
+  cluster_.acquire_locks(2, {{"@0/plain"}});
+  cluster_.get_log_area().set_writes_refused(true);
+  cluster_.end_transaction(1, transaction, /*orphan=*/false);
+  cluster_.get_scheduler().run_for(10ms);
+  cluster_.crash_node(2, /*refuses_connections=*/true);
+  cluster_.get_scheduler().run_for(3s);
+  EXPECT_EQ(try_lock(0, "@0/plain"), StatusCode::ok);
+
+  cluster_.crash_node(1, /*refuses_connections=*/true);
+  cluster_.get_scheduler().run_for(3s);
+  EXPECT_NE(try_lock(0, "@0/prepared"), StatusCode::ok);
+  EXPECT_GE(cluster_.get_engine(0).get_disk_operation_age(), 6s);
+  cluster_.get_log_area().set_writes_refused(false);
+  wait_until_converged();
+  EXPECT_EQ(try_lock(0, "@0/prepared"), StatusCode::ok);
+}
+
 TEST_F(PreparedTransactionTest, DamagedLogStopsStart) {
   create_orphaned_transaction("id", {{"row"}});
   cluster_.cut_power(0b111, random_);
