@@ -70,7 +70,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Restoring requested names first](restore-on-demand.md) | In force |
 | [A second fault during a recovery](second-fault.md) | In force |
 | [Indirect waits in a long recovery](indirect-waits.md) | In force |
-| [Persistent locks, early release and failing fast](retained-lock-api.md) | In force |
+| [Persistent locks, early release and failing fast](retained-lock-api.md) | In force, except its registry |
+| [Persistent locks: one log, one keeper](prepared-locks.md) | In force |
 | [Orphan locks](orphan-locks.md) | In force |
 | [Fence agents](fence-agents.md) | In force |
 | [Recovery in the ticketing example](ticketing-recovery.md) | In force |

@@ -55,6 +55,7 @@ retained locks and frozen names cover the gap. A restored record may list no inc
   on a later request of the same node seeing it.
 - **A plain adoption beside a persistent lock must be in the log.** The orphan gets its guard at once. If the handler's node then fails, only the log can tell
   the next handler's adoption from one that would bypass the orphan (REC-30).
+- **A handler may know nothing of a prepared transaction.** One that adopted or released each retained name ended it, or a part of it. A name no longer selects such a lock.
 - **A guard proves nothing about other locks.** A new master drops a witness record that conflicts with a member's lock, as outdated. A guard is granted
   beside any lock, so it does not count.
 - **A recovery may wait only for its own member's changes.** It first waited for the whole log, so a full file system blocked plain locks after any failure.
@@ -85,6 +86,5 @@ A release build, 4 embedded nodes on 5 CPUs of a loaded host, and 2 million pers
 `src/core` did not shrink. About 1,900 lines of registry, snapshots and inheritance are gone, but the log has 2,300, and the keeper and the prepare calls 2,100.
 
 The target of 400 bytes per lock is missed: the keeper's table adds about 125 to what a plain lock costs. The keeper has all orphans, and recovers them alone.
-
 
 REC-38 is a limit of the membership record, which has no room for a 321st departure. The log changes nothing there.

@@ -200,7 +200,8 @@ class ClaimSelector {
     });
   }
 
-  // Master::adopt_lock() refuses the result if a plain lock matches too.
+  // Master::adopt_lock() refuses the result if a plain lock matches too. A handler that has not
+  // joined a prepared transaction may know nothing of it, and would end a part of it.
   void select_lock_by_name() {
     bool is_ambiguous = false;
     const auto check_lock = [&](PoolIndex lock) {
@@ -208,7 +209,8 @@ class ClaimSelector {
       if (departed != MemberId::none && find_claim(lock) == nullptr &&
           matches_by_name(departed, store_.get_lock(lock).state.mode)) {
         is_ambiguous |=
-            selected_lock_ != 0 && get_transaction(selected_lock_) != get_transaction(lock);
+            custody_.is_prepared(lock) ||
+            (selected_lock_ != 0 && get_transaction(selected_lock_) != get_transaction(lock));
         selected_lock_ = lock;
       }
       return !is_ambiguous;

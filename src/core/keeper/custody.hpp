@@ -48,6 +48,10 @@ class CustodyTable {
   bool is_held_by_departure(const StoredLockState& state) const {
     return !state.is_orphan && context_.view.has_departure(state.holder);
   }
+  // Whether it belongs to a prepared transaction.
+  bool is_prepared(PoolIndex lock) const {
+    return !store_.get_group(store_.get_lock(lock).group).global_id.empty();
+  }
   // Whether an earlier keeper has departed with its guard, and is not recovered.
   bool is_kept_by_departure(PoolIndex lock) const;
   // Whether a recovery handler may still run for `member`.

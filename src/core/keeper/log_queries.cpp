@@ -189,6 +189,10 @@ class QueryAnswerer {
         continue;
       }
       const bool is_released = state.holder == query_.departed && !state.is_orphan;
+      if (is_released && custody_.is_prepared(lock)) {
+        reply_.covers_orphan = true;  // A prepared transaction ends only as a whole.
+        continue;
+      }
       if ((is_released && state.is_unconfirmed) ||
           ((is_released || state.predecessor == query_.departed) &&
            custody_.is_unrepaired(state.predecessor))) {

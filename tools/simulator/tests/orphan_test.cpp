@@ -312,11 +312,12 @@ TEST_F(RepairedDepartureTest, RetainsOnlyPersistentLocksUntilTheyHaveGuards) {
   EXPECT_TRUE(std::ranges::all_of(pages, &ClientLock::is_pending));
 }
 
-TEST_F(RepairedDepartureTest, SlowGuardsRefuseOnlyRequestsThatWaitForThem) {
+TEST_F(RepairedDepartureTest, SlowGuardsRefuseNoRequest) {
   recover_node(6s);
   cluster_.get_injector().delay_links(get_node_bit(0), 150ms, 4s);
-  const ClientLock& page = request_lock("@3/page/99");
-  EXPECT_EQ(cluster_.wait_for_outcome(page), StatusCode::retryable);
+  const ClientLock& page = cluster_.request_lock(cluster_.begin_transaction(2), "@3/page/99",
+                                                 Mode::EX, {.timeout = 2500ms});
+  EXPECT_EQ(cluster_.wait_for_outcome(page), StatusCode::timeout);
   // One delay can fall between two checks of the StallMonitor.
   for (const std::string_view name : {"@1/row", "@1/other"}) {
     cluster_.get_injector().cut_links(get_node_bit(2), get_node_bit(1), false, 700ms);

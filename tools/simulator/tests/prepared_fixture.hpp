@@ -48,6 +48,18 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
       return engine.request_lock({transaction, lock.name, lock.mode, options, target}).get_status();
     });
   }
+  const Outcome& adopt_retained_lock(NodeId node, TransactionHandle transaction,
+                                     const NamedMode& lock) {
+    return start_call(node, [&](Engine& engine, EventTarget target) {
+      return engine.request_lock({transaction, lock.name, lock.mode, {}, target, {}, true})
+          .get_status();
+    });
+  }
+  const Outcome& release_retained_lock(NodeId node, MemberId departed, std::string_view name) {
+    return start_call(node, [&](Engine& engine, EventTarget target) {
+      return engine.release_retained_lock(departed, name, target);
+    });
+  }
   const Outcome& prepare_transaction(NodeId node, TransactionHandle transaction,
                                      std::string_view global_id) {
     return start_call(node, [&](Engine& engine, EventTarget target) {

@@ -46,6 +46,30 @@ TEST_F(PreparedTransactionTest, RefusesInvalidCalls) {
   EXPECT_EQ(prepare_transaction(1, holder, "second"), StatusCode::invalid_argument);
 }
 
+TEST(PreparedRecoveryTest, HandlerThatHasNotJoinedEndsNoLock) {
+  PreparedCluster cluster({.engine = {.membership = {.has_recovery_handler = true}}});
+  const std::vector<NamedMode> locks{{"@0/adopted"}, {"@0/released"}};
+  const TransactionHandle prepared = cluster.acquire_locks(1, locks);
+  ASSERT_EQ(cluster.wait_for_status(cluster.prepare_transaction(1, prepared, "id")),
+            StatusCode::ok);
+  const MemberId departed = cluster.get_member(1);
+  cluster.crash_node(1, /*refuses_connections=*/true);
+  cluster.get_scheduler().run_for(3s);
+
+  const TransactionHandle repair = cluster.begin_transaction(0);
+  EXPECT_EQ(cluster.wait_for_status(cluster.adopt_retained_lock(0, repair, locks[0])),
+            StatusCode::ok);
+  EXPECT_EQ(cluster.wait_for_status(cluster.release_retained_lock(0, departed, locks[1].name)),
+            StatusCode::ok);
+  EXPECT_NE(cluster.wait_for_status(cluster.request_lock(2, {}, locks[1], {.no_wait = true})),
+            StatusCode::ok);
+  const auto complete_recovery = [&](Engine& engine) { return engine.complete_recovery(departed); };
+  ASSERT_TRUE(cluster.call_engine(0, complete_recovery).is_ok());
+  cluster.wait_for_status(cluster.end_transaction(0, repair, /*orphan=*/false));
+  cluster.wait_until([&] { return cluster.is_converged(); });
+  EXPECT_TRUE(are_equal(cluster.query_locks(2, LockQueryType::list_prepared_locks, "id"), locks));
+}
+
 TEST(ColdStartTest, AnswersRequestsBeforeEveryOrphanHasItsGuard) {
   constexpr std::size_t kLockCount = 4000;
   PreparedCluster cluster(
