@@ -72,7 +72,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Indirect waits in a long recovery](indirect-waits.md) | In force |
 | [Persistent locks, early release and failing fast](retained-lock-api.md) | In force, except its registry |
 | [Persistent locks: one log, one keeper](prepared-locks.md) | In force |
-| [Orphan locks](orphan-locks.md) | In force |
+| [The lock log: telling a torn tail from damage, and never refusing a release](lock-log.md) | In force |
+| [Orphan locks](orphan-locks.md) | In force; [the log](prepared-locks.md) replaced its registry |
 | [Fence agents](fence-agents.md) | In force |
 | [Recovery in the ticketing example](ticketing-recovery.md) | In force |
 
@@ -106,7 +107,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Transport](transport.md) | In force |
 | [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
 | [Batching](batching.md) | In force |
-| [Extensible encodings](versions.md) | In force |
+| [Extensible encodings](versions.md) | In force; [later](protocol-versions.md), each message and field got a version |
+| [Versions of messages and fields](protocol-versions.md) | In force |
 
 ## Clients and operators
 
@@ -132,6 +134,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Concurrent writers under an unmodified SQLite](sqlite-concurrency.md) | In force |
 | [The SQLite extension's redo log](sqlite-log.md) | In force |
 | [The speed of a SQLite commit](sqlite-speed.md) | In force |
+| [SQLite: refusals instead of repairs](sqlite-refusals.md) | In force |
 
 ## Tests
 
@@ -154,6 +157,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [How the benchmark measures](benchmark-method.md) | In force |
 | [Session models in the benchmark](session-models.md) | In force |
 | [From 8 to 64 nodes](cluster-size.md) | Record |
+| [The `national` workload, and a longer round trip](national-workload.md) | Record |
 | [Measurements of commit abe284a](measurements-abe284a.md) | Record |
 | [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |
 | [Measurements of version 0.2.0](measurements-0.2.0.md) | Record |
