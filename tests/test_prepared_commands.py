@@ -127,6 +127,36 @@ def test_python_block_leaves_a_prepared_transaction_in_force(cluster):
         assert not other.end_prepared_transaction("xa/1")
 
 
+def test_python_lock_block_leaves_a_prepared_lock_with_its_transaction(cluster):
+    observer = cluster.connect(0)
+
+    def list_names():
+        return [entry["name"] for entry in list_entries(observer, "PREPARED.LOCKS", "xa")]
+
+    async def adopt_and_end():
+        async with (interlock.aio.connect(cluster.get_socket_file(2)) as client,
+                    client.adopt_prepared_transaction("xa") as adopted):
+            async with adopted.get_adopted_locks()[0], adopted.acquire("later", "EX"):
+                pass
+            assert list_names() == ["fare", "seat"] and observer.can_lock("later")
+            await adopted.end()
+
+    with interlock.Client(cluster.get_socket_file(1)) as client:
+        with client.begin_transaction() as transaction, transaction.acquire("fare", "PR"):
+            with transaction.acquire("refused", "EX"), pytest.raises(interlock.CommandError):
+                transaction.prepare("")
+            with pytest.raises(KeyError), transaction.acquire("seat", "EX") as seat:
+                transaction.prepare("xa")
+                raise KeyError
+            assert seat.mode == interlock.Mode.EX
+            with transaction.acquire("later", "EX"):
+                pass
+            assert observer.can_lock("later")
+    assert list_names() == ["fare", "seat"]
+    asyncio.run(adopt_and_end())
+    assert list_names() == [] and observer.can_lock("fare")
+
+
 def test_cancelled_asyncio_adoption_returns_the_transaction(cluster):
     async def run():
         async with interlock.aio.connect(cluster.get_socket_file(1)) as client:

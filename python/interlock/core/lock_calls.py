@@ -273,8 +273,16 @@ def set_value(lock: LockState, value: bytes) -> Call[None]:
     return call
 
 
+def _keep_lock(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
+    """A prepared lock stays with its transaction, whose end or orphaning covers all its locks."""
+    yield from ()
+
+
 def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False,
                  is_block_exit: bool = False) -> Call[None]:
+    if is_block_exit and lock.may_be_prepared():
+        return Call(_keep_lock, is_cancellable=False)
+
     def make_command(protocol: Protocol) -> tuple[Argument, ...]:
         lock.is_release_sent = True
         return ("UNLOCK", lock.id, *protocol.get_release_options(lock, has_failed, orphan))

@@ -31,6 +31,7 @@ def prepare_transaction(transaction: TransactionState, global_id: str | bytes) -
         try:
             yield from check_active(transaction)
             yield ("TXN.PREPARE", global_id)
+            transaction.is_prepared = True
         except (CommandError, ConflictError):
             transaction.unrefused_prepare_count -= 1
             raise
@@ -65,6 +66,7 @@ def adopt_transaction(global_id: str | bytes, owner: int) -> Call[TransactionSta
             protocol.add_lock(LockState(lock_id, name, transaction, RequestState(
                 call.delivery, is_pending=False), Mode(mode.decode())))
             for lock_id, name, mode in locks]
+        transaction.is_prepared = True
         if owner != NO_OWNER:
             protocol.send_command(("TXN.OWNER", owner))
         return transaction

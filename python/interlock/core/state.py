@@ -61,6 +61,7 @@ class TransactionState(BlockState):
     is_reverting_adoptions: bool = False  # Later commands then wait among begin_waiters.
     # Unless it is 0, the transaction may be prepared, and the exit of its block leaves it so.
     unrefused_prepare_count: int = 0
+    is_prepared: bool = False  # The node has confirmed it.
     adopted_locks: list[LockState] = field(default_factory=list)  # Of a prepared transaction.
 
     def has_undelivered_adoption(self) -> bool:
@@ -115,6 +116,13 @@ class LockState(BlockState):
     waiters: Waiters = field(default_factory=dict)
     # Returns the application's object for this lock, if it still exists.
     find_handle: Callable[[], Any] = lambda: None
+
+    def __post_init__(self) -> None:
+        self._follows_prepare = self.transaction is not None and self.transaction.is_prepared
+
+    def may_be_prepared(self) -> bool:
+        return (self.transaction is not None and self.transaction.unrefused_prepare_count != 0
+                and not self._follows_prepare)
 
     def get_held_mode(self) -> Mode | None:
         """Any thread may call it: `mode` is read last, and changes before a limit is removed."""
