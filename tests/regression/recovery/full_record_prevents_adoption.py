@@ -1,4 +1,4 @@
-# case: REC-38 @manual
+# case: REC-38
 """With 320 unrecovered departures, the handler of a provisional member cannot adopt.
 
 The only node is killed CRASH_COUNT times. From the 257th incarnation on, only an adoption makes its
