@@ -79,6 +79,8 @@ void run_calls(Node& node) {
         has_timeout ? std::optional(std::chrono::milliseconds(timeout_ms)) : std::nullopt;
     if (call == "lease") {
       std::cout << std::chrono::duration<double>(node.get_remaining_lease()).count() << std::endl;
+    } else if (call == "token") {
+      std::cout << *node.get_fencing_token(locks[name]) << std::endl;
     } else {
       std::cout << get_status_code_name(calls.at(call)().get_code()) << std::endl;
     }
