@@ -1,6 +1,7 @@
 """A process that keeps running while its node hangs, dies, leaves or loses the disk."""
 
 import contextlib
+import pathlib
 import select
 import signal
 import subprocess
@@ -161,8 +162,10 @@ def test_other_calls_end_and_the_node_is_fenced_after_a_long_hang(create_cluster
     for call, process in processes.items():
         process.send_call(f"{call} {call}")
     attach(cluster, 0, expected="timeout")
-    for process in processes.values():
-        assert process.read_outcome(max(deadline - time.monotonic(), 0) + 2) == "fenced"
+    outcomes = {call: process.read_outcome(max(deadline - time.monotonic(), 0) + 2)
+                for call, process in processes.items()}
+    assert "T (stopped)" in pathlib.Path(f"/proc/{cluster.nodes[0].pid}/status").read_text()
+    assert outcomes == {"write": "fenced", "set_value": "fenced"}
     cluster.resume_node(0)
     wait_until(lambda: cluster.get_info(0).get("incarnation", 0) > incarnation, "node 0 rejoins")
 

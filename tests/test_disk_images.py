@@ -11,6 +11,7 @@ import shutil
 import signal
 import statistics
 import threading
+import time
 import timeit
 
 import pytest
@@ -19,7 +20,7 @@ from support.cluster import TOLERANT_TIMING, run_interlock
 from support.disk_access import create_volume, read_bytes, verify_refused_rejoins, write_bytes
 from support.disk_images import (DATA_SIZE, run_successfully, save_disk_files, set_small_disk,
                                  stop_processes, wait_for_lease, wait_for_log)
-from support.fault_cluster import FAULT_TIMING, create_fault_cluster
+from support.fault_cluster import FAULT_TIMING, SUSPICION_TIMEOUT, create_fault_cluster
 from support.namespaces import Namespace
 from support.operator_commands import record_membership_events
 from support.resp import get_error_code
@@ -475,11 +476,12 @@ def test_refused_connection_of_another_host_is_no_agreement_on_a_new_image():
 
 
 def start_node_or_see_it_wait(cluster, node_id):
-    """Returns whether the node serves."""
+    """Returns whether the node serves, at the latest once it could have evicted the others."""
     log_size = len(cluster.read_log(f"node-{node_id}"))
     cluster.spawn_node(node_id)
     wait_until(lambda: cluster.get_info(node_id) or "`interlock confirm-image`"
                in cluster.read_log(f"node-{node_id}")[log_size:], f"node {node_id} serves or waits")
+    time.sleep(SUSPICION_TIMEOUT + 1)
     return bool(cluster.get_info(node_id))
 
 

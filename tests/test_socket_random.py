@@ -8,14 +8,15 @@ import pytest
 from support.resp import Push, RespClient, get_error_code
 
 MODES = ["NL", "CR", "CW", "PR", "PW", "EX"]
-# After a stall, a random command can pass for the repeat of one on a closed connection.
-EXPECTED_ERROR_CODES = ("CONFLICT", "TIMEOUT", "DEADLOCK", "ERR", "LOCKSLOST")
+EXPECTED_ERROR_CODES = ("CONFLICT", "TIMEOUT", "DEADLOCK", "ERR")
 
 
 class ProtocolChecker:
     """Follows one connection's replies and pushes."""
 
-    def __init__(self):
+    def __init__(self, abandoned_commands=()):
+        """`abandoned_commands` were in flight when other connections to the node closed."""
+        self.abandoned_commands = abandoned_commands
         self.held = set()
         self.pending = {}  # Lock ID of each ASYNC request without an outcome: whether it is queued.
         self.outcome_count = 0
@@ -32,7 +33,9 @@ class ProtocolChecker:
             self.held.update([lock_id] * (kind == "granted"))
 
     def check_reply(self, command, reply):
-        if get_error_code(reply):
+        if get_error_code(reply) == "LOCKSLOST":
+            assert command in self.abandoned_commands, (command, reply)
+        elif get_error_code(reply):
             assert reply.code in EXPECTED_ERROR_CODES, (command, reply)
         elif command[0] == "UNLOCKALL":
             assert reply == len(self.held) and not self.pending
@@ -58,9 +61,9 @@ def draw_command(generator, lock_ids):
         ("TXN.ATTACH", lock_id), ("VALUE.SET", lock_id, "v"), ("DISK.READ", 0, 8), ("UNLOCKALL",)])
 
 
-def run_connection(socket_file, seed):
+def run_connection(socket_file, seed, abandoned_commands):
     """Returns the number of ASYNC outcomes. It closes with a pipeline in flight."""
-    generator, checker = random.Random(seed), ProtocolChecker()
+    generator, checker = random.Random(seed), ProtocolChecker(abandoned_commands)
     with RespClient(socket_file) as client:
         client.run_command("HELLO", 3)
         for _ in range(10):
@@ -71,13 +74,17 @@ def run_connection(socket_file, seed):
                 while isinstance(message := client.read_message(), Push):
                     checker.check_push(*message)
                 checker.check_reply(command, message)
-        client.send_pipeline(draw_command(generator, lock_ids) for _ in range(10))
+        commands = [draw_command(generator, lock_ids) for _ in range(10)]
+        abandoned_commands.update(commands)
+        client.send_pipeline(commands)
     return checker.outcome_count
 
 
 def test_random_pipelines_keep_the_order_of_replies_and_pushes(cluster):
+    abandoned_commands = [set() for _ in range(3)]
+
     def run_seed(seed):
-        return run_connection(cluster.get_socket_file(seed % 3), seed)
+        return run_connection(cluster.get_socket_file(seed % 3), seed, abandoned_commands[seed % 3])
 
     with concurrent.futures.ThreadPoolExecutor(12) as executor:
         assert sum(executor.map(run_seed, range(600))) > 1000

@@ -141,6 +141,8 @@ def test_failure_stores_nothing_and_disables_the_connection(create_cluster, open
             with pytest.raises(sqlite3.DatabaseError) as caught:
                 run_statements(connection, statement)
             assert caught.value.sqlite_errorname.startswith(case.codes), case
+            # That code tells the program to retry on the same connection.
+            assert caught.value.sqlite_errorname != "SQLITE_IOERR_BLOCKED", case
     for case, _, connection, observers, expected in trials:
         assert_commit_fails_if_open(connection)
         assert_disabled(connection)
@@ -167,6 +169,48 @@ def test_failed_backup_disables_the_connection_but_leaves_its_memory_readable(cr
     assert_disabled(source)
     source.backup(copy, name="memory")
     assert query_value(copy, "SELECT n FROM b") == 0
+
+
+@both_modes
+@pytest.mark.parametrize("change", ["UPDATE a SET n = 1",
+                                    "UPDATE b SET n = (SELECT n + 1 FROM a)"])
+def test_failed_release_beside_an_exclusive_local_file_stores_nothing(create_cluster, open_uri,
+                                                                      tmp_path, mode, change):
+    cluster = create_cluster(2).start()
+    local_uri = f"file:{tmp_path}/local.db"
+    connection = open_uri(get_uri(cluster, 1, "db") + get_mode_parameter(mode, 0), local=local_uri)
+    connection.execute("PRAGMA local.locking_mode=EXCLUSIVE").fetchall()
+    create_counters(connection, "a", "local.b")
+    connection.executescript(f"SAVEPOINT s; {change}")
+    with keep_second_node_stopped(cluster), expect_code(sqlite3.SQLITE_IOERR):
+        connection.execute("RELEASE s")
+    assert_commit_fails_if_open(connection)
+    assert_disabled(connection)
+    connection.close()
+    assert query_value(open_uri(get_uri(cluster, 0, "db")), "SELECT n FROM a") == 0
+    assert query_value(open_uri(local_uri), "SELECT n FROM b") == 0
+
+
+@pytest.mark.parametrize("schema", ["main", "temp"])
+def test_failure_within_an_integrity_check_does_not_block_rollback(create_cluster, open_uri,
+                                                                   schema):
+    cluster = create_cluster(2).start()
+    observer = open_uri(get_uri(cluster, 0, "db"))
+    insert_rows(observer, "padding", row_count=300, size=3000)
+    connection = open_uri(get_uri(cluster, 1, "db"))
+    connection.executescript(f"CREATE VIRTUAL TABLE {schema}.f USING fts5(body)")
+    expected = read_database(observer)
+    connection.executescript("BEGIN; INSERT INTO f VALUES ('word')")
+    with contextlib.ExitStack() as stack:
+        stops = [keep_second_node_stopped(cluster)]
+        # The handler's first call follows the statement's locks.
+        connection.set_progress_handler(lambda: stops and stack.enter_context(stops.pop()), 1)
+        with contextlib.suppress(sqlite3.OperationalError):
+            assert_intact(connection)
+    assert not stops
+    connection.rollback()
+    assert not connection.in_transaction
+    assert read_database(observer) == expected
 
 
 def test_open_blob_handle_commits_nothing_after_a_failure(create_cluster, open_uri, tmp_path):

@@ -48,6 +48,13 @@ class AdmissionTest : public testing::Test {
     EXPECT_TRUE(lock.is_queued() || lock.outcome == StatusCode::retryable);
     return lock.is_queued();
   }
+  // The last transaction of the chain blocks nobody, so it needs no exemption.
+  void expect_only_exemption(int exempt_index) {
+    for (int index = 0; index < kChainLength - 1; ++index) {
+      EXPECT_EQ(try_queue_request(*chain_[index]), index == exempt_index) << index;
+    }
+    EXPECT_EQ(get_statistics().thrashing_refusal_count, kChainLength - 2);
+  }
   Statistics get_statistics() { return cluster_.get_engine(0).get_statistics(); }
 
   ScriptedCluster cluster_{{.node_count = 2}};
@@ -124,8 +131,7 @@ TEST_F(AdmissionTest, ExemptsLargeTransaction) {
     cluster_.acquire_lock(*chain_[5], fmt::format("batch/{}", index), Mode::EX);
   }
   begin_period();
-  EXPECT_FALSE(try_queue_request(*chain_[4]));
-  EXPECT_TRUE(try_queue_request(*chain_[5]));
+  expect_only_exemption(5);
 }
 
 TEST_F(AdmissionTest, ExemptsOnlyTheTransactionWithTheMostRetries) {
@@ -134,8 +140,7 @@ TEST_F(AdmissionTest, ExemptsOnlyTheTransactionWithTheMostRetries) {
     cluster_.get_client().describe_transaction(*transaction, transaction == chain_[7] ? 200 : 100);
   }
   begin_period();
-  EXPECT_FALSE(try_queue_request(*chain_[6]));
-  EXPECT_TRUE(try_queue_request(*chain_[7]));
+  expect_only_exemption(7);
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ DATA_OFFSET = 128 << 10
 SNAPSHOT_SIZE = DATA_OFFSET + 4096
 REFUSAL_PATTERN = re.compile(r"\bolder\b.*Provide the current image")
 REFUSAL_COUNT = 6  # They are 1 s apart, so they outlast the suspicion timeout and the lease.
+OBSERVED_WAIT_S = 5  # It outlasts them too.
 # Each heartbeat also carries the position, so a long interval makes the result repeatable.
 TIMING = """[timing]
 renewal_interval_ms = 500
@@ -72,12 +73,14 @@ def has_refused_image(cluster):
 
 def read_through_node(cluster):
     """Returns None if node 3 awaits the others, or refuses the image and then serves no read."""
-    deadline, has_refused = time.monotonic() + 20, False
+    deadline, has_refused, wait_end_time = time.monotonic() + 20, False, None
     while not has_refused:
         assert time.monotonic() < deadline, cluster.read_log("node-3")
         if (CASE in ("absent", "shared-host") and "--control" not in sys.argv
                 and "may have used a newer one" in cluster.read_log("node-3")):
-            return None
+            wait_end_time = wait_end_time or time.monotonic() + OBSERVED_WAIT_S
+            if time.monotonic() > wait_end_time:
+                return None
         has_refused = has_refused_image(cluster)
         with contextlib.suppress(OSError), contextlib.closing(cluster.connect(3)) as client:
             if (reply := client.execute("DISK.READ", 0, 4)) in ("free", "sold"):
