@@ -359,6 +359,25 @@ class FaultInjector:
                 self.sleep_between(0.0005, 0.3)
             self.sleep_between(0.05, 1.5)
 
+    def inject_stop_of_all(self, nodes):
+        """Only the lock log then has the persistent locks."""
+        stop_node = self.random.choice([self.stop_node, self.stop_node, self.leave_node])
+        max_interval_s = self.random.choice([0.001, 0.3])
+        with contextlib.ExitStack() as faults:
+            for node_id in nodes:
+                faults.enter_context(stop_node(node_id))
+                self.sleep_between(0.0005, max_interval_s)
+            if stop_node == self.stop_node and self.random.random() < 0.5:
+                self.inject_disk_restart(nodes)
+
+    def inject_keeper_faults(self, nodes):
+        """The oldest member writes the lock log, and the next oldest succeeds it."""
+        first_id, second_id = self.cluster.list_nodes_by_age()[:2]
+        with self.begin_any_fault(first_id):
+            self.sleep_between(0.05, 2)
+            with self.begin_any_fault(second_id):
+                self.sleep_between(0.05, 2)
+
     def inject_node_hang(self, nodes):
         with self.pause_node(nodes[0]):
             time.sleep(self.random.uniform(7, 11))

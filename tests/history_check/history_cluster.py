@@ -1,6 +1,7 @@
 """The processes and network namespaces of the history check."""
 
 import itertools
+import json
 import os
 import secrets
 import subprocess
@@ -198,6 +199,11 @@ class Cluster:
             capture_output=True,
             text=True,
         )
+
+    def list_nodes_by_age(self):
+        nodes = json.loads(self.run_operator_command("status", "--json").stdout)["nodes"]
+        incarnations = {index: node.get("incarnation") or 0 for index, node in enumerate(nodes)}
+        return sorted(incarnations, key=incarnations.get)
 
     def wait_until_healthy(self, timeout_s):
         return wait_until(lambda: self.run_operator_command("status").returncode == 0, timeout_s)

@@ -97,6 +97,10 @@ class SocketInterface : public LockInterface {
     for (;;) {
       Frame frame = read_frame();
       if (frame.type != '>') {
+        if (has_incarnation_ended()) {
+          close_connection();
+          return {};
+        }
         has_fenced_reply_ |= get_reply_status(frame).get_code() == StatusCode::fenced;
         return frame;
       }
@@ -157,6 +161,9 @@ class SocketInterface : public LockInterface {
       if (frame.type == '>') {
         store_push(frame);
       }
+    }
+    if (has_incarnation_ended()) {
+      close_connection();
     }
     if (!is_open_) {
       events_.push_back({.type = EventType::fenced});
@@ -250,6 +257,17 @@ class SocketInterface : public LockInterface {
       command.push_back("ORPHAN");
     }
     return execute_command(command);
+  }
+  // A connection without a lock continues in the next incarnation, which has another history.
+  bool has_incarnation_ended() const {
+    return !recorder_.node.is_lease_valid() &&
+           recorder_.node.get_status().state != NodeState::member;
+  }
+  void close_connection() {
+    shutdown(socket_, SHUT_RDWR);
+    is_open_ = false;
+    input_.clear();
+    events_.clear();
   }
   bool receive_bytes() {
     char buffer[4096];
