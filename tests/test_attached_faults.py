@@ -150,7 +150,6 @@ def test_requests_time_out_without_handles_or_ring_space_while_the_node_hangs(cr
     assert process.run_call("acquire new EX") == "ok"
 
 
-@pytest.mark.exclusive_cpus
 def test_other_calls_end_and_the_node_is_fenced_after_a_long_hang(create_cluster, attach):
     cluster = create_cluster(1).start()
     incarnation = cluster.get_info(0)["incarnation"]

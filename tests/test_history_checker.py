@@ -9,7 +9,7 @@ import pytest
 from support.cluster import BINARY
 
 # The layouts and constants of tests/history_check/history.hpp.
-HEADER = struct.Struct("=7I4x3q19Q")
+HEADER = struct.Struct("=7I4x3q21Q")
 RECORD = struct.Struct("=10q3Q4I6B2x")
 MODES = ("NL", "CR", "CW", "PR", "PW", "EX")
 END_TYPES = ("held", "released", "invalidated", "orphaned", "converted_up", "converted_down")
@@ -33,7 +33,7 @@ def list_violated_checks(directory, *histories):
     """Checks one history for each node. All leases last for 100 s."""
     for node_id, records in enumerate(histories):
         header = HEADER.pack(node_id, 64 + node_id, node_id + 1, 0, 0, 0, len(records),
-                             10**11, 0, 10**11, *[0] * 19)
+                             10**11, 0, 10**11, *[0] * 21)
         (directory / f"{node_id}.history").write_bytes(header + b"".join(records))
     result = subprocess.run([BINARY.with_name("history_checker"), directory], text=True,
                             capture_output=True, check=False)

@@ -192,8 +192,8 @@ def test_failed_release_beside_an_exclusive_local_file_stores_nothing(create_clu
 
 
 @pytest.mark.parametrize("schema", ["main", "temp"])
-def test_failure_within_an_integrity_check_does_not_block_rollback(create_cluster, open_uri,
-                                                                   schema):
+def test_failure_within_an_integrity_check_keeps_no_lock(create_cluster, open_uri, schema):
+    """The open blob handle of FTS5 keeps SQLite's interrupt flag set, so ROLLBACK fails too."""
     cluster = create_cluster(2).start()
     observer = open_uri(get_uri(cluster, 0, "db"))
     insert_rows(observer, "padding", row_count=300, size=3000)
@@ -205,12 +205,13 @@ def test_failure_within_an_integrity_check_does_not_block_rollback(create_cluste
         stops = [keep_second_node_stopped(cluster)]
         # The handler's first call follows the statement's locks.
         connection.set_progress_handler(lambda: stops and stack.enter_context(stops.pop()), 1)
-        with contextlib.suppress(sqlite3.OperationalError):
+        with expect_code(sqlite3.SQLITE_INTERRUPT):
             assert_intact(connection)
     assert not stops
-    connection.rollback()
-    assert not connection.in_transaction
+    assert_commit_fails_if_open(connection)
+    assert_disabled(connection)
     assert read_database(observer) == expected
+    observer.execute("DELETE FROM padding")
 
 
 def test_open_blob_handle_commits_nothing_after_a_failure(create_cluster, open_uri, tmp_path):

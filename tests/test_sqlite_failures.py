@@ -113,7 +113,7 @@ def test_conflict_in_one_database_prevents_the_commit_of_another(connect, cluste
         first.execute("SELECT count(*) FROM t")
     with expect_code(sqlite3.SQLITE_IOERR):
         first.execute("COMMIT")
-    assert query_value(first, "SELECT n FROM b") == 0
+    assert_disabled(first)
     assert query_value(connect(suffix="-other"), "SELECT n FROM b") == 0
 
 

@@ -242,10 +242,6 @@ class Checker {
     }
   }
 
-  static bool has_persistent_locks(uint32_t resource) {
-    return get_class(resource) == kPrepared || get_class(resource) == kMixedPersistent;
-  }
-
   // The time after which the master certainly no longer has the mode or the request of `entry`,
   // unless it is retained.
   int64_t get_latest_end(const Entry& entry) {

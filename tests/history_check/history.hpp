@@ -56,17 +56,23 @@ enum ResourceClass : uint32_t {
   kMixed,
   kMixedPersistent,
   kTryLock,
+  kGlobal,
   kClassCount
 };
 constexpr const char* kClassNames[] = {"table",   "row",        "pinned",   "affine",  "page",
                                        "upgrade", "ring",       "prepared", "private", "contended",
-                                       "mixed",   "persistent", "try"};
+                                       "mixed",   "persistent", "try",      "global"};
 
 inline uint32_t make_resource(ResourceClass resource_class, uint32_t index) {
   return resource_class << 28 | index;
 }
 inline ResourceClass get_class(uint32_t resource) { return ResourceClass(resource >> 28); }
 inline uint32_t get_index(uint32_t resource) { return resource & 0xfffffff; }
+inline bool has_persistent_locks(uint32_t resource) {
+  const ResourceClass resource_class = get_class(resource);
+  return resource_class == kPrepared || resource_class == kMixedPersistent ||
+         resource_class == kGlobal;
+}
 inline std::string get_name(uint32_t resource) {
   const std::string index = std::to_string(get_index(resource));
   return (get_class(resource) == kPinnedRow ? "@" + index + "/" : "") +
@@ -99,12 +105,15 @@ enum ModelCheck : uint8_t {
   kRollbackReply,
   kAcceptedRequestIsValid,
   kEndedLockUnlisted,
+  kPreparedAtomic,
+  kPreparedListed,
   kModelCheckCount
 };
 constexpr const char* kModelCheckNames[] = {
-    "event_order",  "call_accepted",     "prior_mode",        "own_locks_listed",
-    "token_kept",   "grant_under_lease", "cancel_outcome",    "notice_after_grant",
-    "staged_value", "rollback_reply",    "accepted_is_valid", "ended_lock_unlisted"};
+    "event_order",     "call_accepted",     "prior_mode",        "own_locks_listed",
+    "token_kept",      "grant_under_lease", "cancel_outcome",    "notice_after_grant",
+    "staged_value",    "rollback_reply",    "accepted_is_valid", "ended_lock_unlisted",
+    "prepared_atomic", "prepared_listed"};
 
 // The bits of Record::flags.
 constexpr uint32_t kNoWait = 1;
@@ -129,7 +138,7 @@ constexpr uint32_t kSharedOutcome = 8192;
 constexpr uint32_t kRollback = 16384;
 // The status was `unacknowledged`. The lock has the lower mode, so the outcome is kOk.
 constexpr uint32_t kUnacknowledged = 32768;
-// The conversion that was to make the lock persistent ended as `unacknowledged`.
+// The conversion or prepare that was to make the lock persistent has no certain outcome.
 constexpr uint32_t kUncertainPersistence = 65536;
 
 // kEndedAfterFence: some call had already returned `fenced`, so the release or conversion must have

@@ -9,6 +9,7 @@
 
 #include <fstream>
 
+#include "prepared_workloads.hpp"
 #include "random_workloads.hpp"
 
 using namespace history;
@@ -44,7 +45,8 @@ void recover_incarnation(Session& session, Incarnation incarnation) {
   for (const RetainedLock& lock :
        retained_locks.is_ok() ? *retained_locks : std::vector<RetainedLock>()) {
     const std::optional<uint32_t> resource = parse_resource(lock.name);
-    if (!resource || !names.insert(lock.name).second) {
+    // The calls on single locks would split a prepared transaction.
+    if (!resource || get_class(*resource) == kGlobal || !names.insert(lock.name).second) {
       continue;
     }
     if (session.draw_percent(20)) {
@@ -118,12 +120,13 @@ void probe_resources(Session& session) {
                                         node_count * options.contended_session_count,
                                         kMixedCount + node_count * kMixedCount,
                                         kMixedPersistentCount,
-                                        kTryLockCount};
+                                        kTryLockCount,
+                                        kGlobalCount};
   for (uint32_t resource_class = 0; resource_class < kClassCount; ++resource_class) {
     for (uint32_t index = 0; index < counts[resource_class] && session.begin_transaction();
          ++index) {
       const uint32_t resource = make_resource(ResourceClass(resource_class), index);
-      if (resource_class == kPrepared || resource_class == kMixedPersistent) {
+      if (has_persistent_locks(resource)) {
         purge_orphans(session, resource);
       }
       session.acquire_lock(resource, Mode::EX, {.no_wait = true}, kExpectsGrant);
@@ -175,6 +178,8 @@ void run_workload(Node& node) {
     start_transactions(1, 4 * options.think_us, run_upgrade_transaction);
     start_transactions(1, 8 * options.think_us, run_savepoint_transaction);
     start_transactions(1, 4 * options.think_us, run_prepared_transaction);
+    start_transactions(1, 4 * options.think_us, run_global_transaction);
+    start_transactions(1, 8 * options.think_us, resolve_global_transaction);
     start_session(run_page_cache);
   }
   if (is_main_process) {

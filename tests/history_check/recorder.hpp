@@ -29,7 +29,8 @@ struct Options {
       process_number;
 };
 inline Options options;
-constexpr uint32_t kMixedCount = 64, kMixedPersistentCount = 24, kTryLockCount = 48;
+constexpr uint32_t kMixedCount = 64, kMixedPersistentCount = 24, kTryLockCount = 48,
+                   kGlobalCount = 48;
 inline std::atomic<int> received_signal;
 inline std::atomic<int64_t> handler_resume_ns;
 inline std::atomic<uint32_t> transaction_count, lock_count;
