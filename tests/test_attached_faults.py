@@ -150,6 +150,26 @@ def test_requests_time_out_without_handles_or_ring_space_while_the_node_hangs(cr
     assert process.run_call("acquire new EX") == "ok"
 
 
+@pytest.mark.bug("API-60")
+def test_timeout_includes_a_hang_that_ends_before_it(create_cluster, attach):
+    cluster = create_cluster(1, NO_EVICTION).start()
+    cluster.connect(0).acquire_lock("row", "CR")
+    processes = {call: attach(cluster, 0) for call in ("acquire", "request", "convert", "hold")}
+    for call in ("convert", "hold"):
+        assert processes[call].run_call("acquire row NL") == "ok"
+    cluster.pause_node(0)
+    deadline = time.monotonic() + 4
+    for call, process in processes.items():
+        process.send_call(f"{call} row EX 4000")
+    assert processes["request"].read_outcome() == "ok"
+    processes["request"].send_call("poll")
+    time.sleep(3)
+    cluster.resume_node(0)
+    for call, process in processes.items():
+        assert process.read_outcome() == "timeout", call
+        assert 0 <= time.monotonic() - deadline < 2, call
+
+
 def test_other_calls_end_and_the_node_is_fenced_after_a_long_hang(create_cluster, attach):
     cluster = create_cluster(1).start()
     incarnation = cluster.get_info(0)["incarnation"]

@@ -1,0 +1,62 @@
+# The history check, and three leads
+
+## Problem
+
+An independent check of client histories under faults reported 113 violations in 4.5 million requests at 10b1764. Its recorder predated the
+status `unacknowledged`, which explained most of them. Two were left: a stale value that was valid, and a token that fell. A trial of the test
+scheduler added a third: a write returned `ok` while its node was paused.
+
+**All three are refuted.** The check is now in `tests/history_check/`. With the noise gone, it found [one real bug](bugs/api-60-timeout-restarts.md).
+
+## The stale value
+
+A PW holder staged version `0xc00001749`, and converted to NL. The status was `unacknowledged`, so the recorder kept PW. At the next conversion, to EX,
+it moved the staged version to the new record, and then overwrote it with `0xc00001757`. The reader got `0xc00001749`: the newest written value.
+The checker found no record of that write, and reports this under the same name as a stale value.
+
+| Experiment | 10b1764 | Now |
+|---|---|---|
+| The same calls, with the master and the disk paused: to NL and to CR, ordinary and persistent. Every read must be the newest written value, and never the one that is only staged. | 40 of 40 | 40 of 40 |
+| Valid values in the random runs below | None stale | None stale |
+
+`test_interrupted_conversions.py` keeps the experiment. It also accepts an invalid value, since a busy host can demote the master.
+
+## The token
+
+It rose. A `model_error` record has the expected number in `written` and the actual one in `read`, so the dump says that `0x92000004105` was expected and
+`0x92000004111` seen. The engine had granted PW to EX before the cancel, and [an undone up-conversion leaves the higher token](../docs/reference/transaction-support.md#fencing-tokens).
+The recorder knew that of rollbacks only, and then skipped its check. It now requires a token that is not lower after either, and an equal one otherwise.
+The directed test sees the higher token with a local and a remote master, in both versions. The dump of a second `token_kept` violation was not kept, so that one is not examined.
+
+## The write to a paused node
+
+**Wrong guess:** a stale completion, from a node that stopped while it published. Tickets and contexts only rise, and the ring's position is stored after its entries.
+
+| Experiment at 10b1764 | Result |
+|---|---|
+| 37,963 stops at random instants, beside four threads that attach, write and set values | Of 16,322 calls that began in a stop, none succeeded in it. No write was lost. |
+| The same with the node left running, as a control | 2,855 of 4,180 succeed |
+| The test's first steps on about 190 new clusters | No early outcome |
+| The test under `nohup`, from a shell with job control that exits after the attach timeout | `ok` instead of `fenced`, 3 of 3 |
+
+The trial had been started in that way. When a process group with a stopped member becomes orphaned, the kernel sends it `SIGHUP` and `SIGCONT`. The disk's log had
+shown it from the start: the node opened its data connection 8.09 s after its join, so it had resumed, and the write was real. The test now checks that the node is still stopped.
+
+## Other errors of the recorder
+
+| Symptom | Cause | Change |
+|---|---|---|
+| It hung | *Hold at least* no longer reuses an attached lock. | It skips those. |
+| `release_after_fenced` in a leave | One closed connection marked the whole process as fenced, while others still released. | Each connection has its own state. |
+| `value_not_stale` after an eviction | A connection without a lock now continues in the next incarnation, whose write was dated to the former one's lease. | The connection ends with its incarnation. |
+| None seen | A conversion that adds persistence can end as `unacknowledged`. | Such a lock may become an orphan, and need not. |
+
+## Runs
+
+Five nodes on three CPUs of a busy host. The checker detected all 33 planted violations in each run. No limit was changed.
+
+RUNS
+
+## In CI
+
+The workload is not seeded, a run takes minutes, and its time limits need an idle host. So CI runs only the checker, on synthetic histories, and the directed tests.
