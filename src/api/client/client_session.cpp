@@ -29,6 +29,15 @@ std::string describe_failure(StatusCode code) {
   }
 }
 
+// The call may have waited for the node already, and its timeout includes that.
+MonotonicTime get_call_time(const Operation& request, const RequestLimit* limit) {
+  const MonotonicTime now = posix::read_boot_clock();
+  const Duration timeout(request.argument);
+  const bool has_deadline =
+      limit != nullptr && limit->deadline != kNever && timeout > Duration::zero();
+  return has_deadline ? std::min(limit->deadline - timeout, now) : now;
+}
+
 }  // namespace
 
 Status make_request_error(StatusCode code) { return {code, describe_failure(code)}; }
@@ -88,17 +97,17 @@ void ClientSession::write_operation(Operation operation, std::string_view payloa
   if (operation.port != 0 || operation.has_flag(kReplyFlag)) {
     call_ticket_ = operation.ticket;
   }
-  if (operation.is_request()) {
-    operation.size =
-        std::bit_cast<std::uint64_t>(client_.convert_to_node_time(posix::read_boot_clock()));
-  }
   operation.payload_size = payload.size();
   writer_.write_operation(operation, payload);
   header.ready_blocks[block_index_ / 64] |= std::uint64_t{1} << block_index_ % 64;
 }
 
-void ClientSession::submit_operation(const Operation& operation, std::string_view payload,
+void ClientSession::submit_operation(Operation operation, std::string_view payload,
                                      const RequestLimit* limit) {
+  if (operation.is_request() && operation.size == 0) {
+    operation.size =
+        std::bit_cast<std::uint64_t>(client_.convert_to_node_time(get_call_time(operation, limit)));
+  }
   if (!writer_.has_space() && !wait_for_space(operation, payload, limit)) [[unlikely]] {
     return;
   }

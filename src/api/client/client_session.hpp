@@ -33,7 +33,7 @@ class ClientSession {
 
   // Waits only while the ring is full. If the node hangs meanwhile, an operation that this session
   // awaits waits until its `limit`, and any other goes to a further ring. Only that allocates.
-  void submit_operation(const Operation& operation, std::string_view payload = {},
+  void submit_operation(Operation operation, std::string_view payload = {},
                         const RequestLimit* limit = nullptr);
   // Converts `lock` without waiting, if the engine has offered this session its upgrade right.
   // Needs that no conversion of `lock` has been submitted, since that would follow this one.

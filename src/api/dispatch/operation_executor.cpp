@@ -28,6 +28,20 @@ QueryResultReply take_next_part(std::shared_ptr<EncodedList<Element>>& list) {
   return reply;
 }
 
+// An attached process knows the offset of the node's clock to within this.
+constexpr Duration kMaxClockError = std::chrono::milliseconds(1);
+
+// A timeout counts from its call, also if the node has hung since. Only a timeout of 0 is a
+// try-lock, so no other becomes 0.
+void subtract_age_from_timeout(Operation& request, MonotonicTime now) {
+  const Duration timeout(request.argument);
+  const auto call_time = std::bit_cast<MonotonicTime>(request.size);
+  if (request.is_request() && timeout > Duration::zero() && call_time < now - kMaxClockError) {
+    const Duration age = now - kMaxClockError - std::max(call_time, MonotonicTime());
+    request.argument = std::max(timeout - age, Duration(1)).count();
+  }
+}
+
 }  // namespace
 
 void OperationExecutor::run_submitted(SessionState& session, std::string_view payload) {
@@ -41,6 +55,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
   operation_.notice_port = has_one_port ? operation_.port : resolve_port(operation_.notice_port);
   if (operation_.has_flag(kTimeoutFlag)) {
     context_.update_time();  // The round may have begun before the call.
+    subtract_age_from_timeout(operation_, context_.now);
   }
   // These two are inlined into Dispatcher::run_client().
   if (operation_.type == OperationType::request_lock) {
