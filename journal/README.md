@@ -143,6 +143,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The simulator](simulator.md) | In force |
 | [The fault suite on real processes](fault-suite.md) | In force |
 | [History checker](history-checker.md) | In force |
+| [The history check, and three leads](history-check.md) | In force |
 | [The independent audit](audit.md) | In force |
 | [Random API calls against a model](api-model-test.md) | In force |
 | [Fuzzing](fuzzing.md) | In force |

@@ -53,9 +53,24 @@ shown it from the start: the node opened its data connection 8.09 s after its jo
 
 ## Runs
 
-Five nodes on three CPUs of a busy host. The checker detected all 33 planted violations in each run. No limit was changed.
+Five nodes on three CPUs of a busy host. The checker detected every violation that it could plant: 33 kinds. No limit was changed.
 
-RUNS
+| Version | Faults | Requests | `unacknowledged` | Violations |
+|---|---|--:|--:|---|
+| 10b1764 | All, 130 s | 1,787,948 | 31 | 2 `own_locks_listed`, 4 `submission_order`, 3 of the recorder in a leave |
+| 10b1764 | Pauses and slow links | 1,066,161 | 26 | 1 `own_locks_listed` |
+| Before the lock log | All, 130 s | 1,753,469 | 34 | 2 `deadlock_2_s`, an eviction, 8 of the recorder after that eviction |
+| With the lock log | Stops of all nodes, of the keeper and of the disk, 70 s | 552,492 | 24 | None |
+| With the lock log | All, 180 s | 1,418,398 | 75 | API-60 |
+| With prepared transactions | The same stops, handlers and partitions, 90 s | 919,698 | 31 | None |
+
+- `own_locks_listed`: a query listed a persistent lock as PW, 5 to 7 ms after its conversion from CW to PR had been received. It has not recurred with the lock log.
+- `submission_order`: a request without a `queued` event was overtaken by one made up to 1.36 s later. The three that I read crossed a link with a round trip of 0.5
+  to 0.9 s during a drain. The promise counts from the arrival, which a client cannot see.
+- The deadlocks of 2.1 s had a link of 0.88 s (DL-7), and the evicted node one of 0.83 s, beside a partition (NODE-31 or NODE-33).
+- The second run ended early, and lacked a record for one planted violation: the orphaned process group above killed one of its nodes.
+
+A global ID in the prepared workload names its rows. So every listing and adoption is checked for all rows or none, and the checks of orphans apply to each row.
 
 ## In CI
 
