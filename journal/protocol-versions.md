@@ -44,4 +44,5 @@ version: a request without one can mean layout 5 for every later node, so the fi
 
 ## Not done
 
-No release has two versions yet, so only the membership tests mix them. The disk protocol has one version and no range.
+No release has two versions yet, so in CI only the membership tests and the simulator mix them. A build with `kMaxProtocolVersion` at 8 was
+rolled into a cluster of three by hand, one node back and forward again, and finalized. A prepared lock stayed in force, and version 7 was then refused. The disk protocol has one version and no range.
