@@ -107,8 +107,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Transport](transport.md) | In force |
 | [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
 | [Batching](batching.md) | In force |
-| [Extensible encodings](versions.md) | In force for stored formats |
-| [Versions of messages and fields](protocol-versions.md) | In force |
+| [Extensible encodings](versions.md) | In force; [later](protocol-versions.md), each message and field got a version |
 | [Versions of messages and fields](protocol-versions.md) | In force |
 
 ## Clients and operators
@@ -157,7 +156,6 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | Entry | Status |
 |---|---|
 | [How the benchmark measures](benchmark-method.md) | In force |
-| [The `national` workload](national-workload.md) | In force |
 | [Session models in the benchmark](session-models.md) | In force |
 | [From 8 to 64 nodes](cluster-size.md) | Record |
 | [The `national` workload, and a longer round trip](national-workload.md) | Record |
