@@ -117,7 +117,7 @@ class RandomRun {
   }
 
   // Polls, so that a session also acts late.
-  void await_outcome(Session session, const Outcome& outcome, Continuation continuation) {
+  void await_outcome(Session session, const Outcome& outcome, const Continuation& continuation) {
     cluster_.get_scheduler().schedule_after(random_.draw_duration(100us, 2ms), [=, this, &outcome] {
       if (cluster_.get_member(session.node) != session.member) {
         schedule_session();
