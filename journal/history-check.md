@@ -63,14 +63,17 @@ Five nodes on three CPUs of a busy host. The checker detected every violation th
 | With the lock log | Stops of all nodes, of the keeper and of the disk, 70 s | 552,492 | 24 | None |
 | With the lock log | All, 180 s | 1,418,398 | 75 | API-60 |
 | With prepared transactions | The same stops, handlers and partitions, 90 s | 919,698 | 31 | None |
+| After API-60's fix | All, 170 s | 1,558,404 | 69 | 12 `submission_order` |
+| After API-60's fix, four nodes | Stops, and outages and hangs of 7 to 13 s, 150 s | 1,473,689 | 28 | None |
 
 - `own_locks_listed`: a query listed a persistent lock as PW, 5 to 7 ms after its conversion from CW to PR had been received. It has not recurred with the lock log.
-- `submission_order`: a request without a `queued` event was overtaken by one made up to 1.36 s later. The three that I read crossed a link with a round trip of 0.5
-  to 0.9 s during a drain. The promise counts from the arrival, which a client cannot see.
+- `submission_order`: a request without a `queued` event was overtaken by one made up to 1.55 s later. The 15 that I read all crossed a link with a round trip of 0.5
+  to 0.9 s. The promise counts from the arrival, which a client cannot see.
 - The deadlocks of 2.1 s had a link of 0.88 s (DL-7), and the evicted node one of 0.83 s, beside a partition (NODE-31 or NODE-33).
 - The second run ended early, and lacked a record for one planted violation: the orphaned process group above killed one of its nodes.
 
 A global ID in the prepared workload names its rows. So every listing and adoption is checked for all rows or none, and the checks of orphans apply to each row.
+When the recorder released one lock after each larger prepare, as a control, `prepared_atomic` and `prepared_listed` failed 213 and 159 times.
 
 ## In CI
 
