@@ -56,6 +56,7 @@ retained locks and frozen names cover the gap. A restored record may list no inc
 - **A plain adoption beside a persistent lock must be in the log.** The orphan gets its guard at once. If the handler's node then fails, only the log can tell
   the next handler's adoption from one that would bypass the orphan (REC-30).
 - **A handler may know nothing of a prepared transaction.** One that adopted or released each retained name ended it, or a part of it. A name no longer selects such a lock.
+  The first fix still let a handler that had joined the transaction replace it, and that handle's destructor then released it. No handler's adoption replaces one now.
 - **A guard proves nothing about other locks.** A new master drops a witness record that conflicts with a member's lock, as outdated. A guard is granted
   beside any lock, so it does not count.
 - **A recovery may wait only for its own member's changes.** It first waited for the whole log, so a full file system blocked plain locks after any failure.

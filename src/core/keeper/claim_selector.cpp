@@ -2,7 +2,8 @@
 //
 // A recovery handler's request has only a name, a mode and a transaction. It replaces a persistent
 // lock only if those identify one. Otherwise it gets a plain lock, and each persistent lock becomes
-// an orphan later: an extra orphan can be purged, but a lost lock cannot be restored.
+// an orphan later: an extra orphan can be purged, but a lost lock cannot be restored. It never
+// replaces a prepared lock, since the end of the handler's transaction would release that.
 #include "keeper/keeper_tables.hpp"
 
 namespace interlock {
@@ -193,15 +194,15 @@ class ClaimSelector {
   void select_own_lock() {
     visit_modes(get_modes_up_to(request_.mode), [this](Mode mode) {
       visit_own_locks(mode, [this](PoolIndex lock) {
-        const bool is_match = find_claim(lock) == nullptr && find_recovery(lock) != MemberId::none;
+        const bool is_match = find_claim(lock) == nullptr && !custody_.is_prepared(lock) &&
+                              find_recovery(lock) != MemberId::none;
         selected_lock_ = is_match ? lock : selected_lock_;
         return !is_match;
       });
     });
   }
 
-  // Master::adopt_lock() refuses the result if a plain lock matches too. A handler that has not
-  // joined a prepared transaction may know nothing of it, and would end a part of it.
+  // Master::adopt_lock() refuses the result if a plain lock matches too.
   void select_lock_by_name() {
     bool is_ambiguous = false;
     const auto check_lock = [&](PoolIndex lock) {

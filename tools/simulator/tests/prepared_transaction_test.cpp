@@ -46,17 +46,19 @@ TEST_F(PreparedTransactionTest, RefusesInvalidCalls) {
   EXPECT_EQ(prepare_transaction(1, holder, "second"), StatusCode::invalid_argument);
 }
 
-TEST(PreparedRecoveryTest, HandlerThatHasNotJoinedEndsNoLock) {
+void check_handler_ends_no_lock(bool is_joined) {
   PreparedCluster cluster({.engine = {.membership = {.has_recovery_handler = true}}});
   const std::vector<NamedMode> locks{{"@0/adopted"}, {"@0/released"}};
   const TransactionHandle prepared = cluster.acquire_locks(1, locks);
   ASSERT_EQ(cluster.wait_for_status(cluster.prepare_transaction(1, prepared, "id")),
             StatusCode::ok);
+  const TransactionId id = cluster.query_locks(2, LockQueryType::list_prepared).at(0).transaction;
   const MemberId departed = cluster.get_member(1);
   cluster.crash_node(1, /*refuses_connections=*/true);
   cluster.get_scheduler().run_for(3s);
 
-  const TransactionHandle repair = cluster.begin_transaction(0);
+  const TransactionHandle repair =
+      is_joined ? cluster.begin_transaction(0, {.joined_id = id}) : cluster.begin_transaction(0);
   EXPECT_EQ(cluster.wait_for_status(cluster.adopt_retained_lock(0, repair, locks[0])),
             StatusCode::ok);
   EXPECT_EQ(cluster.wait_for_status(cluster.release_retained_lock(0, departed, locks[1].name)),
@@ -68,6 +70,14 @@ TEST(PreparedRecoveryTest, HandlerThatHasNotJoinedEndsNoLock) {
   cluster.wait_for_status(cluster.end_transaction(0, repair, /*orphan=*/false));
   cluster.wait_until([&] { return cluster.is_converged(); });
   EXPECT_TRUE(are_equal(cluster.query_locks(2, LockQueryType::list_prepared_locks, "id"), locks));
+}
+
+TEST(PreparedRecoveryTest, HandlerThatHasNotJoinedEndsNoLock) {
+  check_handler_ends_no_lock(/*is_joined=*/false);
+}
+
+TEST(PreparedRecoveryTest, HandlerThatHasJoinedEndsNoLock) {
+  check_handler_ends_no_lock(/*is_joined=*/true);
 }
 
 TEST(ColdStartTest, AnswersRequestsBeforeEveryOrphanHasItsGuard) {
