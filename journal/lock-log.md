@@ -49,6 +49,11 @@ read and a later flush. Both are planted faults of `log_crash_test.cpp`.
 - **Two separate slots** were chosen. An interrupted checkpoint costs nothing. If the ring is full, records wait in memory, and the next checkpoint includes
   them, so no append needs space. That also commits a record that is larger than the ring.
 
+**A wrong claim:** "no append needs space" held for the ring, but not for the file system below it. On a full one, the 557th end of 600 hung, because the ring could not
+grow, and a checkpoint had no space either. Now a ring that cannot grow counts as full, and the keeper admits growth only once both slots have room for the table.
+A request waits for that only at the first prepare of a keeper, or if the table outgrows its margin. Allocating the slots with the image was rejected: an upgrade must
+start on a full file system, and no fixed size fits every table.
+
 The price is a fuzzy snapshot: records must set or erase blindly, and replay must tolerate a lock before its group.
 
 The log supports several partitions, and the engine uses one. The ring has 256 MiB: with 64 MiB, a table of 2 million locks would be rewritten about once

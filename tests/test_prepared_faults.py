@@ -10,6 +10,8 @@ import pytest
 from support.cluster import TOLERANT_TIMING, pause_process, run_interlock
 from support.disk_access import create_volume
 from support.lock_log import BLOCK_SIZE, find_image_offset, has_unfinished_checkpoint
+from support.namespaces import Namespace
+from support.operator_commands import wait_for_problems
 from support.prepared_load import (PreparedLoad, Progress, Transaction, list_global_ids,
                                    lock_names, prepare_transaction, run_checked,
                                    verify_transactions)
@@ -232,6 +234,41 @@ def test_damaged_log_stops_the_start_until_a_restore(cluster, damage):
     run_command(cluster, "restore", cluster.directory / "backup")
     restart_processes(cluster, ALL_PROCESSES)
     verify_transactions(cluster.connect(0), [transaction])
+
+
+@pytest.mark.parametrize("transaction_count", [0, 700])
+def test_full_file_system_refuses_prepares_and_delays_no_end_or_recovery(create_cluster,
+                                                                         transaction_count):
+    cluster = configure_cluster(create_cluster(len(NODE_IDS)))
+    directory = cluster.directory / "volume"
+    directory.mkdir()
+    cluster.image_file.symlink_to(directory / "disk.img")
+    with contextlib.closing(Namespace("mount")) as namespace:
+        namespace.run_command("mount", "-t", "tmpfs", "-o", "size=40m", "tmpfs", directory)
+        cluster.start_disk(namespace.prefix)
+        for node_id in reversed(NODE_IDS):  # Node 2 keeps the log until the last kill.
+            cluster.start_node(node_id)
+        cluster.wait_for_members(NODE_IDS)
+        client = cluster.connect(1)
+        transactions = [prepare_orphan(client, f"xa/{index}") for index in range(transaction_count)]
+        namespace.run_command("sh", "-c", 'cat /dev/zero > "$0" || true', directory / "filler")
+        for transaction in transactions:
+            assert client.run_command("PREPARED.END", transaction.global_id) == 4
+        client.acquire_lock("refused", "EX")
+        assert "cannot be written" in client.run_command("TXN.PREPARE", "refused").message
+        wait_until(lambda: any("the lock log has failed" in cluster.read_log(f"node-{node_id}")
+                               for node_id in NODE_IDS), "a node has logged the error")
+        if transaction_count == 0:
+            wait_for_problems(cluster, ["disk_stalled"])
+        for node_id in NODE_IDS:
+            kill_processes(cluster, [node_id])
+            restart_processes(cluster, [node_id])
+        client = cluster.connect(1)
+        assert list_global_ids(client) == [] and client.can_lock("refused")
+
+        namespace.run_command("rm", directory / "filler")
+        client.acquire_lock("row", "EX")
+        wait_until(lambda: client.run_command("TXN.PREPARE", "xa") == "OK", "a prepare succeeds")
 
 
 @pytest.mark.manual

@@ -42,6 +42,18 @@ void check_change_request(const LockChangeRequest& request) {
   }
 }
 
+// Returns false if `request` must wait, since the log does not know yet whether it has the space.
+bool reserve_log_space(LockStore& store, const LockChangeRequest& request) {
+  if (!request.group) {
+    return true;
+  }
+  std::size_t text_size = request.group->label.size() + request.group->global_id.size();
+  for (const LockChange& change : request.changes) {
+    text_size += change.name.size();
+  }
+  return store.reserve_space(request.changes.size(), 1, text_size);
+}
+
 }  // namespace
 
 void Keeper::enqueue_request(MemberId sender, Request request) {
@@ -125,7 +137,8 @@ bool Keeper::can_decide_request() const {
     return departure.member < context_.self &&
            context_.now < membership_.get_storage_fence(departure.member).lease_expiry;
   };
-  return !requests_.empty() && membership_.has_valid_renewal(context_.now) &&
+  return !requests_.empty() && !store_->is_awaiting_space() &&
+         membership_.has_valid_renewal(context_.now) &&
          std::ranges::none_of(context_.view.departures, may_answer);
 }
 
@@ -191,6 +204,9 @@ void Keeper::decide_requests() {
     MemberId holder = sender;
     const LogSequence previous_sequence = tables.store.get_appended_sequence();
     if (const auto* const changes = std::get_if<LockChangeRequest>(&request)) {
+      if (!reserve_log_space(tables.store, *changes)) {
+        return;
+      }
       effects = apply_changes(tables, sender, *changes);
     } else if (const auto* const claim = std::get_if<ClaimRequest>(&request)) {
       effects = select_claim(tables, sender, *claim);

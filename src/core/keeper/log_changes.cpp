@@ -18,6 +18,9 @@ class ChangeApplier {
         apply_group();
         std::ranges::for_each(request_.changes,
                               std::bind_front(&ChangeApplier::apply_change, this));
+      }
+      // The release that follows a refused request changes nothing, and must need no write.
+      if (store_.has_uncommitted_changes()) {
         store_.set_request_number(sender_, request_.number);
       }
     } else if (!has_taken_effect()) {

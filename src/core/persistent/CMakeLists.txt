@@ -1,6 +1,7 @@
 # The log is a library of its own, because the storage formats and copies the area.
 interlock_add_component(lock_log
   SOURCES checkpoint_writer.cpp log_format.cpp log_reader.cpp log_requests.cpp log_writer.cpp
+          slot_reservation.cpp
   LIBRARIES interlock_protocol)
 
 if(INTERLOCK_BUILD_TESTS OR INTERLOCK_BUILD_FUZZERS)

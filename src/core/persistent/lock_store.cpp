@@ -62,6 +62,11 @@ Operation read_operation(Decoder& decoder) {
   return operation;
 }
 
+std::uint64_t compute_stored_size(std::uint64_t lock_count, std::uint64_t group_count,
+                                  std::uint64_t text_size) {
+  return lock_count * kStoredLockSize + group_count * kStoredGroupSize + text_size;
+}
+
 bool is_valid_group(const StoredGroup& group) {
   return group.label.size() <= kMaxLabelSize && group.global_id.size() <= kMaxNameSize;
 }
@@ -150,15 +155,20 @@ void LockStore::finish_loading() {
   reader_.reset();
 }
 
+bool LockStore::reserve_space(std::size_t lock_count, std::size_t group_count,
+                              std::size_t text_size) {
+  has_reserved_space_ = true;
+  return writer_->reserve_space(compute_stored_size(lock_count, group_count, text_size));
+}
+
 Status LockStore::check_capacity(std::size_t lock_count, std::size_t group_count,
                                  std::size_t text_size) const {
-  return writer_->check_capacity(lock_count * kStoredLockSize + group_count * kStoredGroupSize +
-                                 text_size);
+  return writer_->check_capacity(compute_stored_size(lock_count, group_count, text_size));
 }
 
 std::uint64_t LockStore::get_checkpoint_size() const {
-  return get_lock_count() * kStoredLockSize + get_group_count() * kStoredGroupSize +
-         get_text_size() + kStoredRequestsSize;
+  return compute_stored_size(get_lock_count(), get_group_count(), get_text_size()) +
+         kStoredRequestsSize;
 }
 
 PoolIndex LockStore::put_group(const StoredGroup& group) {

@@ -30,6 +30,9 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
   // Every method below needs it, as do the queries.
   bool is_loaded() const { return writer_.has_value(); }
 
+  // These two are as those of LogWriter. The arguments are as for check_capacity().
+  bool reserve_space(std::size_t lock_count, std::size_t group_count, std::size_t text_size);
+  bool is_awaiting_space() const { return writer_ && writer_->is_awaiting_space(); }
   // Whether there is room for that many more locks and groups, whose names, labels and global IDs
   // have `text_size` bytes in total. See LogWriter::check_capacity().
   Status check_capacity(std::size_t lock_count, std::size_t group_count,
@@ -47,6 +50,7 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
   void set_request_number(MemberId sender, std::uint64_t number);
   // Appends the changes since the last call as one record, if there are any.
   void commit_changes();
+  bool has_uncommitted_changes() const { return !unit_.get_bytes().empty(); }
 
   // The table is durable as of a call of the first, once the second has reached its result.
   LogSequence get_appended_sequence() const { return writer_->get_appended_sequence(); }
@@ -74,7 +78,7 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
   void replay_record(std::string_view record);
   void finish_loading();
   // The writer opens only then, so a cluster without persistent locks never writes the log.
-  bool has_changes() const { return get_appended_sequence() != 0; }
+  bool has_changes() const { return has_reserved_space_ || get_appended_sequence() != 0; }
   void end_group_if_empty(PoolIndex group);
   void store_request_number(StoredId request);
 
@@ -82,6 +86,7 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
   std::optional<LogReader> reader_;
   std::optional<LogWriter> writer_;
   Status damage_;
+  bool has_reserved_space_ = false;
   RecordEncoder unit_;
   std::array<StoredId, kMaxNodeCount> last_requests_{};
   ScanCursor group_cursor_;

@@ -76,6 +76,8 @@ class CrashRun {
       append_record(random_() % 150 == 0 ? 800 : 1 + random_() % 6);
     } else if (choice < 60) {
       run_slice();
+    } else if (choice < 62) {
+      writer_->reserve_space(random_() % (100 << 10));
     } else if (choice < 99) {
       answer_request();
     } else {

@@ -29,6 +29,12 @@ class LogRequestTracker {
   std::uint64_t submit_read(LogExtent extent);
   std::uint64_t submit_write(std::uint64_t offset, std::string bytes);
   bool is_pending(std::uint64_t id) const { return requests_.contains(id); }
+  // Whether it is pending, and an attempt has failed.
+  bool has_failed(std::uint64_t id) const {
+    return is_pending(id) && !requests_.at(id).error.empty();
+  }
+  // Stops repeating a request whose latest attempt has failed.
+  void abandon_request(std::uint64_t id) { requests_.erase(id); }
   bool is_idle() const { return requests_.empty(); }
 
   // Requires is_pending(reply.id). Returns whether the request has succeeded.

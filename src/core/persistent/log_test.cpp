@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
+#include <set>
+
 #include "persistent/testing/logged_table.hpp"
 
 namespace interlock {
@@ -344,6 +346,75 @@ class DefaultLayoutLogTest : public LogTest {
  protected:
   DefaultLayoutLogTest() : LogTest(LogLayout{}) {}
 };
+
+// Its storage allocates space at the first write, and can become full.
+class FullStorageLogTest : public DefaultLayoutLogTest {
+ protected:
+  void run_on_storage() {
+    for (int count = 0; count < 10000; ++count) {
+      now_ += std::chrono::milliseconds(1);
+      for (const LogRequest& request : take_slice_requests(now_)) {
+        const std::uint64_t first = request.offset / kLogAllocationSize;
+        const std::uint64_t last = (request.offset + request.size - 1) / kLogAllocationSize;
+        if (!is_full_) {
+          chunks_.insert({first, last});
+        }
+        writer_->handle_reply(now_, chunks_.contains(first) && chunks_.contains(last)
+                                        ? device_.execute_request(request)
+                                        : LogReply{request.id, LogOutcome::failed, "No space"});
+      }
+      if (writer_->get_next_deadline() != MonotonicTime()) {
+        return;
+      }
+    }
+    FAIL() << "the writer never waits";
+  }
+
+  Status add_item(std::uint32_t key) {
+    const std::string value(20000, 'x');
+    const std::uint64_t size = LoggedTable::kItemOverhead + value.size();
+    while (!writer_->reserve_space(size)) {
+      run_on_storage();
+    }
+    Status status = writer_->check_capacity(size);
+    if (status.is_ok()) {
+      append_record({{key, value}});
+      run_on_storage();
+    }
+    return status;
+  }
+
+  std::set<std::uint64_t> chunks_{0};
+  bool is_full_ = false;
+  MonotonicTime now_;
+};
+
+TEST_F(FullStorageLogTest, RefusesFirstItemUntilThereIsSpace) {
+  is_full_ = true;
+  EXPECT_THAT(add_item(1).get_message(), HasSubstr("No space"));
+  is_full_ = false;
+  now_ += LogRequestTracker::kRetryDelay;
+  run_on_storage();
+  EXPECT_TRUE(add_item(1).is_ok());
+  EXPECT_EQ(writer_->get_durable_sequence(), 1U);
+}
+
+TEST_F(FullStorageLogTest, CommitsEveryAdmittedItemAndEveryErasure) {
+  std::uint32_t item_count = 0;
+  for (; add_item(item_count).is_ok(); ++item_count) {
+    is_full_ = item_count >= 70;
+  }
+  for (std::uint32_t key = 0; key < item_count; ++key) {
+    if (key == item_count / 2) {
+      restart_writer();
+    }
+    append_record(TableRecord(10000, {key, std::nullopt}));
+    run_on_storage();
+    ASSERT_EQ(writer_->get_durable_sequence(), writer_->get_appended_sequence());
+  }
+  EXPECT_GT(writer_->get_statistics().blocking_checkpoint_count, 0U);
+  EXPECT_EQ(load_items(device_), "complete");
+}
 
 TEST_F(DefaultLayoutLogTest, SplitsRecordAndCheckpointIntoRequests) {
   EXPECT_EQ(MemoryLogDevice().read_bytes(0, layout_.get_headers_size()),

@@ -39,11 +39,28 @@ std::uint64_t LogWriter::get_capacity() const {
   return layout_.slot_size / kLogSectorSize * kLogSectorPayloadSize / 3 * 2;
 }
 
+bool LogWriter::is_space_decided(std::uint64_t table_size) const {
+  return (is_open() && reservation_.covers_table(table_size)) || !get_storage_error().empty();
+}
+
+bool LogWriter::reserve_space(std::uint64_t added_size) {
+  const std::uint64_t table_size = source_.get_checkpoint_size() + added_size;
+  // The caller's `added_size` may be too high, so check_capacity() can still admit the change.
+  awaited_size_ = std::min(table_size, get_capacity());
+  can_progress_ |= reservation_.raise_target(*awaited_size_);
+  if (is_space_decided(*awaited_size_)) {
+    awaited_size_.reset();
+  }
+  return !awaited_size_;
+}
+
 Status LogWriter::check_capacity(std::uint64_t added_size) const {
-  if (const std::string_view error = tracker_.get_error(); !error.empty()) {
+  const std::uint64_t size = source_.get_checkpoint_size();
+  if (const std::string_view error =
+          reservation_.covers_table(size + added_size) ? tracker_.get_error() : get_storage_error();
+      !error.empty()) {
     return {StatusCode::io_error, fmt::format("the lock log cannot be written: {}", error)};
   }
-  const std::uint64_t size = source_.get_checkpoint_size();
   if (size + added_size > get_capacity()) {
     return {RetryCause::limit,
             fmt::format("the lock log is full: partition {} holds {} bytes of persistent locks, "
@@ -74,10 +91,11 @@ bool LogWriter::handle_reply(MonotonicTime now, const LogReply& reply) {
   if (!tracker_.is_pending(reply.id)) {
     return false;
   }
-  if (!tracker_.handle_reply(now, reply)) {
+  const bool has_succeeded = tracker_.handle_reply(now, reply);
+  can_progress_ = true;
+  if (reservation_.handle_reply(now, reply) || !has_succeeded) {
     return true;
   }
-  can_progress_ = true;
   if (reply.id == header_request_id_) {
     complete_header();
   }
@@ -102,7 +120,12 @@ void LogWriter::run_slice(MonotonicTime now) {
     submit_opening_writes();
   } else if (phase_ == Phase::open) {
     submit_batches();
-    advance_checkpoint();
+    if (!checkpoint_) {
+      reservation_.submit_writes(now, header_, awaited_size_.has_value());
+    }
+    if (!reservation_.has_pending_write()) {
+      advance_checkpoint();
+    }
     submit_header();
     extend_limit();
   }
@@ -112,7 +135,9 @@ MonotonicTime LogWriter::get_next_deadline() const {
   if (is_fenced()) {
     return kNever;
   }
-  return can_progress_ ? MonotonicTime() : tracker_.get_next_deadline();
+  return can_progress_ ? MonotonicTime()
+                       : std::min(tracker_.get_next_deadline(),
+                                  checkpoint_ ? kNever : reservation_.get_retry_time());
 }
 
 // After a writeback error, a cache can return sectors that no flush makes durable. So this rewrites
@@ -298,7 +323,10 @@ void LogWriter::scan_source() {
 }
 
 bool LogWriter::is_ring_full() const {
-  return !queued_batches_.empty() && get_next_batch_end() >= header_.start + layout_.ring_size;
+  const bool can_grow = std::ranges::none_of(
+      filler_request_ids_, [this](std::uint64_t id) { return tracker_.has_failed(id); });
+  return !queued_batches_.empty() &&
+         get_next_batch_end() >= (can_grow ? header_.start + layout_.ring_size : header_.limit);
 }
 
 bool LogWriter::is_checkpoint_due() const {

@@ -6,6 +6,7 @@
 
 #include "persistent/checkpoint_writer.hpp"
 #include "persistent/log_reader.hpp"
+#include "persistent/slot_reservation.hpp"
 
 namespace interlock {
 
@@ -26,8 +27,8 @@ struct LogWriterStatistics {
 //      none that the durable header needs.
 //   3. No batch is written until the previous writer's incomplete batches are durably erased.
 //   4. A header names a checkpoint only once it is durable, with every record that it reflects.
-//   5. An append needs no free space. If the ring cannot take a record, a blocking checkpoint makes
-//      it durable instead.
+//   5. An append needs no free space. If the ring is full or cannot grow, a blocking checkpoint
+//      makes the record durable instead, in space that was reserved before the table grew.
 //
 // Not thread-safe.
 class LogWriter {
@@ -37,8 +38,11 @@ class LogWriter {
   LogWriter(const LogWriter&) = delete;
   LogWriter& operator=(const LogWriter&) = delete;
 
-  // Call it before a change that adds `added_size` bytes to the source's checkpoint size. Fails
-  // with RetryCause::limit if the log is full, and with `io_error` while a write fails.
+  // Call both before a change that adds `added_size` bytes to the source's checkpoint size. If the
+  // first returns false, call it again once is_awaiting_space() is false.
+  bool reserve_space(std::uint64_t added_size);
+  bool is_awaiting_space() const { return awaited_size_ && !is_space_decided(*awaited_size_); }
+  // Fails with RetryCause::limit if the log is full, and with `io_error` while a write fails.
   Status check_capacity(std::uint64_t added_size) const;
   // The highest checkpoint size that check_capacity() admits.
   std::uint64_t get_capacity() const;
@@ -62,8 +66,10 @@ class LogWriter {
 
   // A fenced writer submits nothing more.
   bool is_fenced() const { return tracker_.is_fenced(); }
-  // Returns why a write is being repeated, or an empty string.
-  std::string_view get_storage_error() const { return tracker_.get_error(); }
+  // Returns why a write has failed and not succeeded since, or an empty string.
+  std::string_view get_storage_error() const {
+    return reservation_.get_error().empty() ? tracker_.get_error() : reservation_.get_error();
+  }
   const LogWriterStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -94,6 +100,7 @@ class LogWriter {
   void begin_checkpoint();
   void scan_source();
   void complete_header();
+  bool is_space_decided(std::uint64_t table_size) const;
   bool is_ring_full() const;
   bool is_checkpoint_due() const;
   bool can_commit_checkpoint() const;
@@ -126,6 +133,8 @@ class LogWriter {
   std::uint64_t next_limit_;  // Valid for a header once the fillers are durable.
   std::vector<std::uint64_t> filler_request_ids_;
 
+  SlotReservation reservation_{layout_, partition_, tracker_};
+  std::optional<std::uint64_t> awaited_size_;  // Of the table.
   std::optional<Checkpoint> checkpoint_;
   std::uint32_t checkpoint_attempt_count_ = 0;
   bool is_checkpoint_requested_ = false;

@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kLogSectorSize = 512;
 // The offset and size of every request are multiples of this.
 inline constexpr std::uint64_t kLogBlockSize = 4096;
 inline constexpr std::uint64_t kMaxLogRequestSize = 1 << 20;
+// After a write, the aligned range of this size around it needs no further space.
+inline constexpr std::uint64_t kLogAllocationSize = 1 << 20;
 
 // The area starts with one header block per partition. Then each partition has a ring and two
 // checkpoint slots. Sizes are multiples of kLogBlockSize. Only tests change the defaults.
