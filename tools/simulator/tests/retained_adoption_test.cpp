@@ -226,7 +226,8 @@ TEST_F(RetainedAdoptionTest, AttachmentChangesNoTransactionOfOrphan) {
   cluster_.wait_for_outcome(lock);
   client_.describe_transaction(transaction, 0);
   client_.end_transaction(transaction);
-  client_.release_lock(lock, {.orphan = true});
+  client_.release_lock(lock, {.acknowledge = true, .orphan = true});
+  cluster_.wait_until([this] { return !client_.has_unanswered_query(); });
   const std::vector<TransactionId> orphans = list_orphans();
   ASSERT_EQ(orphans.size(), 1);
   EXPECT_NE(orphans.front(), transaction.started.id);
