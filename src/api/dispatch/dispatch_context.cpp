@@ -48,7 +48,7 @@ void DispatchContext::record_final_state() {
 }
 
 void DispatchContext::publish_completions() {
-  page.lock_capacity.set_used_count(engine.get_lock_count());
+  page.lock_capacity.set_used_count(engine.get_application_lock_count());
   page.transaction_capacity.set_used_count(engine.get_transaction_count());
   ports.publish_completions();
 }

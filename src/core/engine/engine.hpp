@@ -178,6 +178,8 @@ class Engine {
   // These two leave out what only the observer knows.
   std::uint32_t get_lock_count() const;
   std::uint32_t get_transaction_count() const;
+  // The part of get_lock_count() that counts against max_lock_count: those held or pending.
+  std::uint32_t get_application_lock_count() const;
 
   // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
   // part. Returns the number of parts.

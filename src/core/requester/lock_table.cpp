@@ -26,6 +26,7 @@ LockIndex LockTable::create_lock(std::string_view name) {
 void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolIndex transaction) {
   LockRecord& record = locks_[lock];
   record.owner = check_transition(record.owner, LockOwner::application);
+  ++application_lock_count_;
   record.notice_context = request.notice_target.context;
   record.notice_queue = request.notice_target.queue;
   create_request(lock, request.mode, request.options, request.target);
@@ -95,6 +96,7 @@ void LockTable::mark_released(LockIndex lock, PoolIndex acknowledgement) {
   transactions_.remove_lock(lock);
   record.transaction = 0;
   if (record.owner == LockOwner::application) {
+    --application_lock_count_;
     context_.observer->handle_lock_end(record.notice_context);
   }
   record.owner = check_transition(record.owner, LockOwner::none);

@@ -133,6 +133,8 @@ class LockTable {
   LockDescription describe_lock(PoolIndex lock) const;
 
   const Pool<LockRecord>& get_locks() const { return locks_; }
+  // The locks that are held or pending. An ended one keeps its record until its master answers.
+  std::uint32_t get_application_lock_count() const { return application_lock_count_; }
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   // The requests that no master has queued yet, oldest first.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
@@ -153,6 +155,7 @@ class LockTable {
 
   const NodeContext& context_;
   Pool<LockRecord> locks_;
+  std::uint32_t application_lock_count_ = 0;
   Pool<RequestRecord> requests_;
   NameStore names_;
   ValueStore values_;

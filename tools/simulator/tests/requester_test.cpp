@@ -33,6 +33,22 @@ class RequesterTest : public testing::Test {
   Client& client_ = cluster_.get_client();
 };
 
+class LockLimitTest : public RequesterTest {
+ protected:
+  LockLimitTest() : RequesterTest({.max_lock_count = 1}) {}
+};
+
+TEST_F(LockLimitTest, CountsNoEndedRequestThatAwaitsItsAnswer) {
+  Engine& engine = cluster_.get_engine(0);
+  const LockRequest request{.name = kRow, .mode = Mode::EX};
+  const Result<LockId> lock = engine.request_lock(request);
+  ASSERT_TRUE(lock.is_ok());
+  EXPECT_EQ(engine.request_lock(request).get_status().get_code(), StatusCode::retryable);
+  ASSERT_TRUE(engine.cancel_request(*lock).is_ok());
+  ASSERT_EQ(engine.get_lock_count(), 1U);
+  EXPECT_TRUE(engine.request_lock(request).is_ok());
+}
+
 class ShortTimeoutTest : public RequesterTest, public testing::WithParamInterface<Duration> {};
 
 INSTANTIATE_TEST_SUITE_P(Timeouts, ShortTimeoutTest, testing::Values(0ns, 1ns, 10us));
