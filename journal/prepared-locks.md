@@ -82,6 +82,17 @@ A release build, 4 embedded nodes on 5 CPUs of a loaded host, and 2 million pers
 | Rejoin: longest unrelated request, ms | 4,290 | 13 |
 | Cold start: first grant, s | lost | 2.5 |
 
+On a quiet host with 8 nodes, [three runs](../docs/performance.md#prepared-transactions) met every target but memory. So the 132 ms above, and waits of up to 2.4 s
+on 3 CPUs at `-O1`, were probably a shortage of CPU. The keeper's crash took 2.0 to 2.1 s to recover, and a cold start's rebuild 4.6 to 5.3 s.
+
+Plain locks are as fast as before. These are 10b1764 and 089eeda8, alternating, with `ticketing --seed 7919 --names hashed --duration 4`:
+
+| | 10b1764 | 089eeda8 |
+|---|---|---|
+| p99 lock time at peak, µs | 506, 459, 627 | 483, 494, 541 |
+| The same at 3 million requests/s on 20 million resources | 1,343, 1,393, 1,122 | 1,303, 1,343, 1,458 |
+| Longest conflict-free wait after a crash at peak, ms | 36, 38, 34 | 32, 33, 36 |
+
 ## What it does not fix
 
 `src/core` did not shrink. About 1,900 lines of registry, snapshots and inheritance are gone, but the log has 2,300, and the keeper and the prepare calls 2,100.
