@@ -39,14 +39,13 @@ class LockLimitTest : public RequesterTest {
 };
 
 TEST_F(LockLimitTest, CountsNoEndedRequestThatAwaitsItsAnswer) {
-  Engine& engine = cluster_.get_engine(0);
-  const LockRequest request{.name = kRow, .mode = Mode::EX};
-  const Result<LockId> lock = engine.request_lock(request);
-  ASSERT_TRUE(lock.is_ok());
-  EXPECT_EQ(engine.request_lock(request).get_status().get_code(), StatusCode::retryable);
-  ASSERT_TRUE(engine.cancel_request(*lock).is_ok());
-  ASSERT_EQ(engine.get_lock_count(), 1U);
-  EXPECT_TRUE(engine.request_lock(request).is_ok());
+  const auto request_lock = [this] { return client_.request_lock(0, nullptr, kRow, Mode::EX); };
+  ClientLock* const lock = request_lock();
+  ASSERT_NE(lock, nullptr);
+  EXPECT_EQ(request_lock(), nullptr);
+  client_.cancel_request(*lock);
+  ASSERT_EQ(cluster_.get_engine(0).get_lock_count(), 1U);
+  EXPECT_NE(request_lock(), nullptr);
 }
 
 class ShortTimeoutTest : public RequesterTest, public testing::WithParamInterface<Duration> {};
