@@ -1,4 +1,6 @@
 // A persistent lock ends only through a call that identifies it, and is never reported as absent.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/persistent_lock_messages.hpp"
 #include "simulator/tests/takeover_fixture.hpp"
 
@@ -245,6 +247,24 @@ TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   client_.query_locks(1, LockQueryType::purge_orphans, std::string(kName));
   cluster_.run_for(10ms);
   EXPECT_TRUE(list_orphans().empty());
+}
+
+// The release is the expected failure of REC-63. It must change nothing.
+TEST_F(RetainedAdoptionTest, CancelAfterCommitOfAdoptionLeavesOneOrphan) {
+  const TransactionId prepared = prepare_transaction(3, Mode::CW).started.id;
+  const MemberId owner = crash_node();
+  cluster_.run_for(1s);
+  ClientLock& lock = *client_.request_lock(0, nullptr, kName, Mode::CW, {}, true);
+  const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
+  cluster_.wait_until([&] { return cluster_.get_log_area().get_step_count() != step_count; });
+  ASSERT_TRUE(lock.is_pending());
+  client_.cancel_request(lock);
+  cluster_.run_for(20ms);
+  const std::optional<StatusCode>& outcome = client_.release_retained_lock(0, owner, kName);
+  cluster_.wait_until([&] { return outcome.has_value(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, StatusCode::ok), "outcome");
+  recover_member(owner);
+  EXPECT_EQ(list_orphans(), std::vector{prepared});
 }
 
 TEST_F(RetainedAdoptionTest, RefusesReleaseOfLockThatFailedRecovererAdopted) {
