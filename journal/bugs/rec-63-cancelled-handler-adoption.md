@@ -9,5 +9,5 @@ The refusal changes nothing, and the lock ends by a purge. It is not fixed. The 
 - Mark an adoption that was never delivered, and let the release erase it. A second handler's cancel would then unprotect what a failed first handler had adopted.
 - Restore the lock's earlier state. The retained lock must then still cover it at its master.
 
-The simulator accepts the refusal after a handler's cancelled adoption on that name, until the outcome has propagated, and in no other new case.
-`CancelAfterCommitOfAdoptionLeavesOneOrphan` has the expected failure.
+The simulator accepts the refusal after a handler's cancelled adoption on that name, until the outcome has propagated. That includes a cancel before the commit, which the model cannot tell apart.
+`CancelAfterCommitOfAdoptionLeavesOneOrphan` asserts the refusal.

@@ -102,6 +102,8 @@ class MessageForger {
       value = Type(Duration(take_number()));
     } else if constexpr (std::is_integral_v<Type> || std::is_same_v<Type, TransactionHandle>) {
       value = static_cast<Type>(take_number());
+    } else if constexpr (std::is_enum_v<Type>) {
+      value = static_cast<Type>(input_.take_index(12));  // Some are out of range.
     } else if constexpr (kIsInstance<Type, std::optional>) {
       if (input_.take_flag()) {
         fill_field(value.emplace());

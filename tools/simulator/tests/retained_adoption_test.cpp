@@ -1,6 +1,4 @@
 // A persistent lock ends only through a call that identifies it, and is never reported as absent.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/persistent_lock_messages.hpp"
 #include "simulator/tests/takeover_fixture.hpp"
 
@@ -249,7 +247,7 @@ TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   EXPECT_TRUE(list_orphans().empty());
 }
 
-// The release is the expected failure of REC-63. It must change nothing.
+// The refusal is the known issue REC-63. It must change nothing.
 TEST_F(RetainedAdoptionTest, CancelAfterCommitOfAdoptionLeavesOneOrphan) {
   const TransactionId prepared = prepare_transaction(3, Mode::CW).started.id;
   const MemberId owner = crash_node();
@@ -262,7 +260,7 @@ TEST_F(RetainedAdoptionTest, CancelAfterCommitOfAdoptionLeavesOneOrphan) {
   cluster_.run_for(20ms);
   const std::optional<StatusCode>& outcome = client_.release_retained_lock(0, owner, kName);
   cluster_.wait_until([&] { return outcome.has_value(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, StatusCode::ok), "outcome");
+  EXPECT_EQ(outcome, StatusCode::conflict);  // REC-63: it should be `ok`.
   recover_member(owner);
   EXPECT_EQ(list_orphans(), std::vector{prepared});
 }
