@@ -26,7 +26,7 @@ class Suite:
     sanitizer: str | None = None
 
 
-SANITIZER_OPTIONS = ("-m", "not release_only")
+SANITIZER_OPTIONS = ("-m", "not release_only and not manual")
 SUITES = {
     "unit": Suite("build", has_ctest=True),
     "integration": Suite("build", pytest_options=("-m", "not regression_script and not manual",
