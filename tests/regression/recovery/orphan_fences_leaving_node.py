@@ -18,8 +18,12 @@ def stop_two_nodes():
     with FenceAgentCluster(3, extra_config=CONFIG) as cluster:
         client, creator, reader, writer = map(cluster.connect, (0, 1, 1, 2))
 
+        def is_orphan(name):  # A listing also has the locks that are retained until the fence.
+            entries = client.execute("ORPHAN.LIST", "NAME", name)
+            return any(entry[entry.index("is_retained") + 1] == 0 for entry in entries)
+
         def wait_for_orphan(name):
-            assert wait_until(lambda: name in str(client.execute("ORPHAN.LIST")), 30), name
+            assert wait_until(lambda: is_orphan(name), 30), name
 
         writer.acquire_lock("held_exclusive", "EX", "PERSISTENT")
         if not IS_CONTROL:
