@@ -82,6 +82,7 @@ void IoDriver::send_output(MonotonicTime now) {
   Outbox& outbox = engine_.get_outbox();
   visit_nodes(outbox.get_pending_nodes(),
               [&](NodeId node) { transport_->send_messages(now, node, outbox.take_bytes(node)); });
+  transport_->send_delayed_messages(posix::read_boot_clock());
   outbox.set_sent_packet_count(transport_->get_sent_packet_count());
   for (ControlRequest& request : engine_.get_control_requests()) {
     // A lease states that the node can use the disk. Small heartbeats may pass where data does not.

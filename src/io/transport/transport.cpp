@@ -48,6 +48,9 @@ void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view b
 }
 
 void Transport::send_delayed_messages(MonotonicTime now) {
+  if (now < delay_deadline_) [[likely]] {
+    return;
+  }
   delay_deadline_ = kNever;
   for (auto& [member, line] : delay_lines_) {
     Peer& peer = *members_[get_node(member)];
@@ -63,9 +66,6 @@ void Transport::start_probe(MemberId member, const std::string& address) {
 }
 
 void Transport::run_timers(MonotonicTime now) {
-  if (now >= delay_deadline_) [[unlikely]] {
-    send_delayed_messages(now);
-  }
   if (now < std::min(environment_.next_deadline, next_tick_time_)) {
     return;
   }

@@ -42,6 +42,7 @@ class Transport {
   void set_blocked_nodes(NodeMask nodes);
   // For benchmarks: send_messages() holds its bytes for `delay`, which must not decrease.
   void set_send_delay(Duration delay) { send_delay_ = delay; }
+  void send_delayed_messages(MonotonicTime now);
   // Returns the bytes that the peers have not acknowledged.
   std::size_t get_retained_size() const;
   // Returns the number of batches written to members. TCP may split or join them.
@@ -53,7 +54,6 @@ class Transport {
   // The view's members, and incarnations that have connected ahead of their record.
   static constexpr std::size_t kMaxPeerCount = 2 * kMaxNodeCount;
 
-  void send_delayed_messages(MonotonicTime now);
   Peer& find_or_add_peer(MemberId member);
   Status receive_hello(MonotonicTime now, std::unique_ptr<Connection>& connection,
                        const Hello& hello, std::uint64_t peer_received_offset);
