@@ -54,7 +54,8 @@ struct WaitRecord {
   bool is_leaf = false;
 };
 
-// A held lock that has had a blocking notice. Every lock that blocks a queued request gets one.
+// A held lock whose mode conflicts with one of its blocking notices. Every lock that blocks a
+// queued request gets one.
 struct HoldRecord {
   LockVersion lock;
   TransactionSummary transaction;

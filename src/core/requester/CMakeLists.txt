@@ -13,4 +13,4 @@ interlock_add_test(flow_control
   LIBRARIES interlock_requester)
 interlock_add_test(admission SHARDS 4 SOURCES admission_test.cpp thrashing_test.cpp
                    LIBRARIES interlock_simulator)
-interlock_add_test(slicing SOURCES slicing_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(slicing SOURCES slicing_test.cpp wait_index_test.cpp LIBRARIES interlock_simulator)

@@ -25,7 +25,7 @@ class BlockingNotifier {
     const LockRecord& record = table_[lock];
     visit_modes(
         blocked_modes & get_conflict_mask(record.held_mode.value_or(Mode::NL)), [&](Mode mode) {
-          table_.mark_blocking(lock);
+          table_.mark_blocking(lock, get_mode_bit(mode));
           // The master repeats its notices after a grant that the application never received.
           if (!table_.record_notice(lock, mode)) {
             return;

@@ -74,12 +74,12 @@ void LockTable::set_deferred_down_conversion(PoolIndex lock, bool has_deferred_d
   wait_index_.record_hold_change(lock);
 }
 
-[[gnu::noinline]] void LockTable::mark_blocking(PoolIndex lock) {
+[[gnu::noinline]] void LockTable::mark_blocking(PoolIndex lock, ModeMask blocked_modes) {
   locks_[lock].has_blocked = true;
   if (locks_[lock].transaction != 0 && locks_[lock].held_mode >= Mode::PR) {
     transactions_[locks_[lock].transaction].blocking_time = context_.now;
   }
-  wait_index_.add_lock(lock);
+  wait_index_.record_notice(lock, blocked_modes);
 }
 
 bool LockTable::record_notice(PoolIndex lock, Mode blocked_mode) {
@@ -189,7 +189,7 @@ void LockTable::set_request_state(LockIndex lock, RequestState state) {
 [[gnu::noinline]] void LockTable::defer_notices(PoolIndex lock, ModeMask blocked_modes) {
   get_request(lock).blocked_modes |= blocked_modes;
   if (locks_[lock].held_mode == get_request(lock).request.mode) {
-    mark_blocking(lock);
+    mark_blocking(lock, blocked_modes);
   } else if (has_final_grant(lock)) {
     wait_index_.add_undelivered_wait(lock);
   }

@@ -29,7 +29,7 @@ class LockTable {
   void set_held_mode(LockIndex lock, Mode mode);
   void set_fencing_token(LockIndex lock, FencingToken token) { locks_[lock].fencing_token = token; }
   void set_deferred_down_conversion(PoolIndex lock, bool has_deferred_down_conversion);
-  void mark_blocking(PoolIndex lock);
+  void mark_blocking(PoolIndex lock, ModeMask blocked_modes);
   // Returns false if the application has already had a notice that covers `blocked_mode`.
   bool record_notice(PoolIndex lock, Mode blocked_mode);
   // Every lock ends here. Needs a lock without a request.

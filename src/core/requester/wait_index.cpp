@@ -32,17 +32,31 @@ void WaitIndex::remove_lock(LockIndex lock) {
 }
 
 [[gnu::noinline]] void WaitIndex::remove_blocking_lock(PoolIndex lock) {
-  const std::pair entry(transactions_.get_transaction_id(lock), lock);
-  blocking_locks_.erase(entry);
-  strong_blocking_locks_.erase(entry);
-  hold_versions_.erase(lock);
+  if (blocking_states_.erase(lock) != 0) {
+    const std::pair entry(transactions_.get_transaction_id(lock), lock);
+    blocking_locks_.erase(entry);
+    strong_blocking_locks_.erase(entry);
+  }
 }
 
-[[gnu::noinline]] void WaitIndex::index_held_mode(PoolIndex lock) {
+[[gnu::noinline]] void WaitIndex::update_blocking_lock(PoolIndex lock) {
+  const auto state = blocking_states_.find(lock);
+  if (state == blocking_states_.end()) {
+    return;
+  }
+  ++edge_change_count_;
   const Mode held_mode = locks_[lock].held_mode.value_or(Mode::NL);
-  auto& versions = hold_versions_[lock];
+  if ((get_conflict_mask(held_mode) & state->second.blocked_modes) != 0) {
+    index_held_mode(lock, state->second);
+  } else {
+    remove_blocking_lock(lock);
+  }
+}
+
+void WaitIndex::index_held_mode(PoolIndex lock, BlockingLock& blocking_lock) {
+  const Mode held_mode = locks_[lock].held_mode.value_or(Mode::NL);
   for (const Mode mode : kAllModes) {
-    std::optional<std::uint32_t>& version = versions[get_mode_index(mode)];
+    std::optional<std::uint32_t>& version = blocking_lock.hold_versions[get_mode_index(mode)];
     if (!is_at_least(held_mode, mode)) {
       version.reset();
     } else if (!version) {
@@ -59,10 +73,11 @@ void WaitIndex::remove_lock(LockIndex lock) {
 
 Mode WaitIndex::get_mode_held_since(PoolIndex lock, std::uint32_t version) const {
   Mode held_mode = Mode::NL;
-  if (const auto entry = hold_versions_.find(lock); entry != hold_versions_.end()) {
+  if (const auto entry = blocking_states_.find(lock); entry != blocking_states_.end()) {
     const std::uint32_t current_version = locks_[lock].version;  // Versions wrap around.
     for (const Mode mode : kAllModes) {
-      const std::optional<std::uint32_t> first_version = entry->second[get_mode_index(mode)];
+      const std::optional<std::uint32_t> first_version =
+          entry->second.hold_versions[get_mode_index(mode)];
       if (first_version && current_version - version <= current_version - *first_version) {
         held_mode = mode;
       }
@@ -84,12 +99,18 @@ PoolIndex WaitIndex::find_strong_blocking_lock(TransactionId transaction,
 
 [[gnu::noinline]] void WaitIndex::add_lock(PoolIndex lock) {
   if (locks_[lock].has_blocked) {
-    blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
-    index_held_mode(lock);
-  }
-  if (locks_[lock].has_blocked || locks_[lock].request != 0) {
+    record_notice(lock, kAllModesMask);
+  } else if (locks_[lock].request != 0) {
     record_contention(lock);
   }
+}
+
+void WaitIndex::record_notice(PoolIndex lock, ModeMask blocked_modes) {
+  BlockingLock& blocking_lock = blocking_states_[lock];
+  blocking_lock.blocked_modes |= blocked_modes;
+  blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
+  index_held_mode(lock, blocking_lock);
+  record_contention(lock);
 }
 
 void WaitIndex::remove_transaction(PoolIndex transaction) {

@@ -9,7 +9,9 @@
 
 namespace interlock {
 
-// LockTable keeps it current. WaitSource defines the terms.
+// LockTable keeps it current. WaitSource defines the terms. A lock is blocking from a notice until
+// it ends, or its mode conflicts with no mode of its notices. So the index grows with the
+// contention, and not with the number of cached locks that have ever had a notice.
 class WaitIndex {
  public:
   // Pairs of a transaction's ID and the index of one of its locks or parts.
@@ -25,14 +27,14 @@ class WaitIndex {
   // it wait for its transaction.
   void add_undelivered_wait(PoolIndex lock);
   void remove_undelivered_wait(PoolIndex lock);
-  // These enclose each change of a lock's transaction. add_lock() also follows a blocking notice.
+  // These enclose each change of a lock's transaction.
   void remove_lock(LockIndex lock);
   void add_lock(PoolIndex lock);
+  void record_notice(PoolIndex lock, ModeMask blocked_modes);
   // Follows each change of a lock's held mode, and the rise of its version.
   void record_hold_change(LockIndex lock) {
     if (locks_[lock].has_blocked) {
-      ++edge_change_count_;
-      index_held_mode(lock);
+      update_blocking_lock(lock);
     }
   }
   void remove_transaction(PoolIndex transaction);
@@ -53,7 +55,14 @@ class WaitIndex {
   PoolIndex find_strong_blocking_lock(TransactionId transaction, PoolIndex previous_lock = 0) const;
 
  private:
-  void index_held_mode(PoolIndex lock);
+  struct BlockingLock {
+    ModeMask blocked_modes = 0;  // Of all its notices.
+    // By mode: the version since which the lock has held at least that mode.
+    std::array<std::optional<std::uint32_t>, kModeCount> hold_versions;
+  };
+
+  void update_blocking_lock(PoolIndex lock);
+  void index_held_mode(PoolIndex lock, BlockingLock& blocking_lock);
   void remove_blocking_lock(PoolIndex lock);
   // Records that `lock` waits or blocks.
   void record_contention(PoolIndex lock);
@@ -69,8 +78,7 @@ class WaitIndex {
   std::set<PoolIndex> undelivered_waits_;  // Locks whose requests are not in waits_.
   TransactionEntries blocking_locks_;
   TransactionEntries strong_blocking_locks_;  // Those in PR, PW or EX.
-  // By blocking lock and mode: the version since which the lock has held at least that mode.
-  std::map<PoolIndex, std::array<std::optional<std::uint32_t>, kModeCount>> hold_versions_;
+  std::map<PoolIndex, BlockingLock> blocking_states_;
   TransactionEntries joined_parts_;
   std::uint64_t edge_change_count_ = 0;
 };
