@@ -99,18 +99,23 @@ PoolIndex WaitIndex::find_strong_blocking_lock(TransactionId transaction,
 
 [[gnu::noinline]] void WaitIndex::add_lock(PoolIndex lock) {
   if (locks_[lock].has_blocked) {
-    record_notice(lock, kAllModesMask);
-  } else if (locks_[lock].request != 0) {
+    add_blocking_lock(lock, kAllModesMask);
+  }
+  if (locks_[lock].has_blocked || locks_[lock].request != 0) {
     record_contention(lock);
   }
 }
 
 void WaitIndex::record_notice(PoolIndex lock, ModeMask blocked_modes) {
+  add_blocking_lock(lock, blocked_modes);
+  record_contention(lock);
+}
+
+void WaitIndex::add_blocking_lock(PoolIndex lock, ModeMask blocked_modes) {
   BlockingLock& blocking_lock = blocking_states_[lock];
   blocking_lock.blocked_modes |= blocked_modes;
   blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
   index_held_mode(lock, blocking_lock);
-  record_contention(lock);
 }
 
 void WaitIndex::remove_transaction(PoolIndex transaction) {

@@ -61,6 +61,7 @@ class WaitIndex {
     std::array<std::optional<std::uint32_t>, kModeCount> hold_versions;
   };
 
+  void add_blocking_lock(PoolIndex lock, ModeMask blocked_modes);
   void update_blocking_lock(PoolIndex lock);
   void index_held_mode(PoolIndex lock, BlockingLock& blocking_lock);
   void remove_blocking_lock(PoolIndex lock);
