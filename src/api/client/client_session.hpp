@@ -89,6 +89,10 @@ class ClientSession {
   // Takes back a handle that the engine has not seen. Returns false if there is no space.
   bool try_return_handle(Handle handle);
   std::uint64_t take_transaction_sequence();
+  // Returns the indexes below `slot_end` in cyclic order. `slot_end` is positive.
+  std::uint32_t advance_slot_cursor(std::uint32_t slot_end) {
+    return slot_cursor_ = slot_cursor_ + 1 < slot_end ? slot_cursor_ + 1 : 0;
+  }
   // Counts one fast grant, and returns whether to report it as a sample.
   bool count_fast_grant();
   void count_queue_overload_refusal() { add_to_counter(block_.queue_overload_refusal_count, 1); }
@@ -136,6 +140,7 @@ class ClientSession {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t sequence_end_ = 0;
   std::uint32_t sample_countdown_ = 0;
+  std::uint32_t slot_cursor_ = 0;
   SpinPolicy spin_policy_;
   std::minstd_rand random_;
   boost::container::small_vector<std::uint32_t, 2 * kIndexBatchSize> indexes_;

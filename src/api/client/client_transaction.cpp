@@ -147,11 +147,13 @@ Status ClientTransaction::roll_back_to(Savepoint savepoint, const UndoFunction& 
 
 template <typename Visitor>
 void ClientTransaction::visit_fast_locks(Visitor&& visit) {
-  for (std::uint64_t mask = fast_slot_mask_; mask != 0; mask &= mask - 1) {
-    const FastSlotReference reference(*home_session_, std::countr_zero(mask));
-    const auto [lock, state] = reference.get_slot().load_state();
-    if (state != FastState::free && reference.get_slot().get_transaction() == handle_) {
-      visit(reference, lock);
+  for (std::size_t word = 0; word < fast_slot_masks_.size(); ++word) {
+    for (std::uint64_t mask = fast_slot_masks_[word]; mask != 0; mask &= mask - 1) {
+      const FastSlotReference reference(*home_session_, word * 64 + std::countr_zero(mask));
+      const auto [lock, state] = reference.get_slot().load_state();
+      if (state != FastState::free && reference.get_slot().get_transaction() == handle_) {
+        visit(reference, lock);
+      }
     }
   }
 }
@@ -213,7 +215,7 @@ Result<bool> ClientTransaction::end(ClientSession& session, Operation operation)
   }
   // A transfer has begun the transaction in the engine, even if the slot has been reused since.
   needs_engine |=
-      fast_slot_mask_ != 0 && home_session_->get_block().transfer_count != initial_transfer_count_;
+      has_used_fast_slot_ && home_session_->get_block().transfer_count != initial_transfer_count_;
   // The record gives the index's next handle another generation, which a late cancel cannot name.
   get_client().get_handles().store_record(handle_, HandleState::ended);
   if (!needs_engine && session.try_return_handle(handle_)) {

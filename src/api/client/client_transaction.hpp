@@ -83,6 +83,10 @@ class ClientTransaction {
   // A joined transaction may hold locks on another node.
   bool has_started() const { return is_admitted_ || is_joined_ || name_filter_.any(); }
   void announce(ClientSession& session, std::string_view label = {});
+  void record_fast_slot(std::uint32_t slot_index) {
+    has_used_fast_slot_ = true;
+    fast_slot_masks_[slot_index / 64] |= std::uint64_t{1} << slot_index % 64;
+  }
   // Calls visit(slot_reference, lock) for the fast locks that are still in their slots.
   template <typename Visitor>
   void visit_fast_locks(Visitor&& visit);
@@ -102,7 +106,8 @@ class ClientTransaction {
   bool is_announced_ = false;
   bool is_admitted_ = false;
   bool is_joined_ = false;
-  std::uint64_t fast_slot_mask_ = 0;
+  bool has_used_fast_slot_ = false;
+  std::array<std::uint64_t, SessionBlock::kFastSlotCount / 64> fast_slot_masks_{};
   // A Bloom filter of the names on which the transaction may have a lock.
   std::bitset<256> name_filter_;
   std::unique_ptr<SavepointLog> savepoints_;  // Null until the first savepoint.

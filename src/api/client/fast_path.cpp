@@ -29,29 +29,45 @@ void unlink_record(HandleTable& handles, Handle lock, std::uint64_t location, co
   }
 }
 
+// Searches a bounded number of the slots in use, and then adds one. So a thread uses few more slots
+// than it has held locks at once, and a recall reads only those.
+std::optional<std::uint32_t> find_unused_slot(ClientSession& session) {
+  constexpr std::uint32_t kMaxProbeCount = 48;
+  SessionBlock& block = session.get_block();
+  const std::uint32_t slot_end = block.get_used_slots().size();
+  for (std::uint32_t count = std::min(slot_end, kMaxProbeCount); count != 0; --count) {
+    const std::uint32_t index = session.advance_slot_cursor(slot_end);
+    const FastState state = block.fast_slots[index].load_state().state;
+    if (state == FastState::free || state == FastState::transferred) {
+      return index;
+    }
+  }
+  if (slot_end == kSlotCount) {
+    return std::nullopt;
+  }
+  block.fast_slot_end = slot_end + 1;
+  return slot_end;
+}
+
 // Returns an unused slot and the handle of its next lock. A slot keeps its handle's index until a
 // transfer, so the handle's record does not change from lock to lock.
 std::optional<FastGrant> prepare_slot(ClientSession& session) {
-  SessionBlock& block = session.get_block();
-  HandleTable& handles = session.get_client().get_handles();
-  for (std::uint32_t index = 0; index < kSlotCount; ++index) {
-    const auto [lock, state] = block.fast_slots[index].load_state();
-    if (state == FastState::free && lock != 0) [[likely]] {
-      return FastGrant{make_handle(get_handle_generation(lock) + 1, get_handle_index(lock)), index};
-    }
-    if (state == FastState::transferred) {
-      unlink_record(handles, lock, get_location(session, index), block.fast_slots[index],
-                    HandleState::lock);
-    } else if (state == FastState::free) {
-      block.fast_slot_end = index + 1;
-    } else {
-      continue;
-    }
-    const Handle new_lock = session.take_handle();
-    handles.store_record(new_lock, HandleState::fast_lock, get_location(session, index));
-    return FastGrant{new_lock, index};
+  const std::optional<std::uint32_t> index = find_unused_slot(session);
+  if (!index) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const FastSlot& slot = session.get_block().fast_slots[*index];
+  const auto [lock, state] = slot.load_state();
+  if (state == FastState::free && lock != 0) [[likely]] {
+    return FastGrant{make_handle(get_handle_generation(lock) + 1, get_handle_index(lock)), *index};
+  }
+  HandleTable& handles = session.get_client().get_handles();
+  if (state == FastState::transferred) {
+    unlink_record(handles, lock, get_location(session, *index), slot, HandleState::lock);
+  }
+  const Handle new_lock = session.take_handle();
+  handles.store_record(new_lock, HandleState::fast_lock, get_location(session, *index));
+  return FastGrant{new_lock, *index};
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ Handle RequestSubmitter::try_fast_path(const HashedName& name, Mode mode) {
   }
   const std::optional<FastGrant> grant = try_acquire_fast_lock(session_, name, mode, lock);
   if (grant && transaction_ != nullptr) {
-    transaction_->fast_slot_mask_ |= std::uint64_t{1} << grant->slot_index;
+    transaction_->record_fast_slot(grant->slot_index);
   }
   return grant ? grant->lock : 0;
 }

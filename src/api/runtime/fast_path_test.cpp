@@ -191,6 +191,20 @@ TEST_P(FastPathTest, LockSurvivesDepartureOfMaster) {
   acquire_lock(2, kTable);
 }
 
+TEST_P(FastPathTest, RecallFindsLockInLastSlot) {
+  constexpr std::uint32_t kSlotCount = detail::SessionBlock::kFastSlotCount;
+  const detail::SessionBlock& block =
+      detail::HandleAccess::get_client(get_node()).get_session()->get_block();
+  std::vector<Transaction> transactions;
+  while (block.fast_slot_end != kSlotCount) {
+    transactions.push_back(begin_with_fast_lock(Mode::CR).first);
+  }
+  transactions.erase(transactions.begin(), transactions.end() - 1);
+  EXPECT_CODE(nodes_[2].acquire(kTable, Mode::EX, {.no_wait = true}), conflict);
+  transactions.clear();
+  acquire_lock(2, kTable);
+}
+
 TEST_P(FastPathTest, ExcludesWriterDuringRepeatedRecalls) {
   std::atomic<int> reader_count = 0;
   std::atomic<int> fast_grant_count = 0;

@@ -36,7 +36,7 @@ struct FastLock {
 //
 // `Word` is std::atomic<std::uint64_t>, or the model checker's replacement. Zeros are a free slot.
 template <typename Word>
-class alignas(kCacheLineSize) BasicFastSlot {
+class BasicFastSlot {
  public:
   struct Snapshot {
     Handle lock = 0;  // The latest one, also in a free slot.

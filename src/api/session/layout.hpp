@@ -110,7 +110,8 @@ struct ClientHeader {
 
 // The block of one thread. Its first call touches every page that blocking calls use.
 struct SessionBlock {
-  static constexpr std::uint32_t kFastSlotCount = 64;
+  // An event loop holds the shared locks of all its transactions. See journal/fast-path.md.
+  static constexpr std::uint32_t kFastSlotCount = 384;
 
   std::span<FastSlot> get_used_slots() {
     return std::span(fast_slots).first(std::min(fast_slot_end.load(), kFastSlotCount));
@@ -128,7 +129,7 @@ struct SessionBlock {
   // The engine increments it before it may transfer a lock, which also begins its transaction.
   std::atomic<std::uint64_t> transfer_count;
   std::array<FastSlot, kFastSlotCount> fast_slots;
-  SubmissionRing submissions;
+  alignas(4096) SubmissionRing submissions;  // Blocking calls use one page of it.
   std::array<char, sizeof(MembershipReply)> reply;
 };
 

@@ -16,7 +16,7 @@ namespace interlock::detail {
 // Each record is an Operation and its payload. Positions count bytes and never wrap. A record
 // starts below kCapacity and may extend beyond it, so it is always contiguous.
 struct SubmissionRing {
-  static constexpr std::size_t kCapacity = 52 * 1024;
+  static constexpr std::size_t kCapacity = 41 * 1024;
 
   static constexpr std::size_t get_record_size(std::size_t payload_size) {
     return (sizeof(Operation) + payload_size + 7) / 8 * 8;
