@@ -32,6 +32,10 @@ def test_history_has_no_violation_through_a_restart(action):
     report = run_report(f"{SMALL_SALE} --duration 2 --fault {action}:1@0.2 --fault restart:1@0.8")
     assert report["recovery_ms"] is not None
     assert report["conflict_free_request_latency_us"]["count"] > 0
+    for figure in ("count", "max"):
+        assert (report["survivor_request_latency_us"][figure]
+                >= report["conflict_free_request_latency_us"][figure])
+    assert report["survivor_retryable_count"] <= report["retryable_count"]
     assert report["violation_count"] == report["deadlock_count"] == 0
 
 

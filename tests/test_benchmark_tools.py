@@ -11,6 +11,7 @@ import pytest
 from measurement import tables
 from measurement.cases import create_cases
 from measurement.figures import get_figure, summarize_runs
+from measurement.programs import summarize_disturbance
 from support.cluster import BINARY
 
 ROOT = Path(__file__).parent.parent
@@ -63,6 +64,22 @@ def test_worst_run_is_lowest_rate_and_highest_latency():
     runs = [{"requests_per_s": rate, "p99": get_figure({"time": {"p99": latency}}, "time.p99")}
             for rate, latency in ((30, 5), (10, None), (20, 7))]
     assert list(summarize_runs(runs)) == [("requests_per_s", 20, 10), ("p99", 7, math.inf)]
+
+
+@pytest.mark.parametrize("p99s_us, expected_above_target_s, expected_doubled_s", [
+    ((2000, 2000, 9000, 5000, 2000), 1, 2),
+    ((2000, 2000, 2000, 2000, 2000), 0, 0),
+    ((7000, 7000, None, 7000, 7000), math.inf, 1),
+])
+def test_disturbance_lasts_until_the_last_slow_interval(p99s_us, expected_above_target_s,
+                                                        expected_doubled_s):
+    figures = summarize_disturbance({
+        "duration_s": 5, "faults": [{"time_s": 2}],
+        "timeline": [{"time_s": time_s, "lock_time_p99_us": p99_us}
+                     for time_s, p99_us in enumerate(p99s_us)]})
+    assert figures["steady_p99_us"] == p99s_us[0]
+    assert figures["above_target_s"] == expected_above_target_s
+    assert figures["doubled_s"] == expected_doubled_s
 
 
 def test_case_names_are_unique():

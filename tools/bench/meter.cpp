@@ -55,7 +55,13 @@ void Meter::record_latency(const Script& script, std::uint32_t step_index, Monot
   if (script.category == Category::main) {
     results_.max_request_delay = std::max(results_.max_request_delay, latency);
   }
-  if (step_index < script.conflict_free_step_count && survival_.contains(now)) {
+  if (!survival_.contains(now)) {
+    return;
+  }
+  if (script.category == Category::main) {
+    results_.survivor_request_latency.record_duration(latency);
+  }
+  if (step_index < script.conflict_free_step_count) {
     results_.conflict_free_request_latency.record_duration(latency);
   }
 }
@@ -73,6 +79,8 @@ void Meter::record_end(const Script& script, Duration think_time, MonotonicTime 
   }
   if (is_measured(script)) {
     count_outcome(script, status);
+    results_.survivor_retryable_count +=
+        status == StatusCode::retryable && survival_.contains(now) ? 1 : 0;
   }
   if (status == StatusCode::conflict) {
     return;

@@ -250,6 +250,9 @@ void add_faults(json& report, const Plan& plan, const Outcome& outcome) {
   report["recovery_ms"] = is_complete ? express_duration(worst_time, 1ms) : json();
   report["stall_seconds"] = express_duration(results.stall_time, 1s);
   report["survivor_lock_time_us"] = summarize_histogram(results.survivor_lock_time, 1us);
+  report["survivor_request_latency_us"] =
+      summarize_histogram(results.survivor_request_latency, 1us);
+  report["survivor_retryable_count"] = results.survivor_retryable_count;
   report["conflict_free_request_latency_us"] =
       summarize_histogram(results.conflict_free_request_latency, 1us);
   report["rebuilt_resource_count"] = results.load_counts.rebuilt_resource_count;

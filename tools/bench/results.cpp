@@ -65,6 +65,8 @@ void Results::merge_results(const Results& other) {
   lock_time_after_closing.merge_samples(other.lock_time_after_closing);
   survivor_lock_time.merge_samples(other.survivor_lock_time);
   conflict_free_request_latency.merge_samples(other.conflict_free_request_latency);
+  survivor_request_latency.merge_samples(other.survivor_request_latency);
+  survivor_retryable_count += other.survivor_retryable_count;
   achieved_request_count += other.achieved_request_count;
   stall_time += other.stall_time;
   last_completion_offset = std::max(last_completion_offset, other.last_completion_offset);

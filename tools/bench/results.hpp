@@ -64,7 +64,9 @@ struct Results {
   std::array<IntervalResults, kMaxIntervalCount> intervals;
   Histogram think_overshoot;
   Histogram conflict_free_request_latency;
-  Histogram survivor_lock_time;  // Its sum is stall_time.
+  Histogram survivor_request_latency;  // An aborted request counts with its time so far.
+  Histogram survivor_lock_time;        // Its sum is stall_time.
+  std::uint64_t survivor_retryable_count = 0;
   Histogram lock_time_after_recovery;
   Histogram lock_time_after_closing;         // See LargeDeadlock::is_after_closing().
   std::uint64_t achieved_request_count = 0;  // Completed in the window.

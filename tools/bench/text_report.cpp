@@ -58,6 +58,8 @@ constexpr std::array kFaultRows{
     Row{"/rebuilt_resource_count", "rebuilt resources"},
     Row{"/stall_seconds", "stall (transaction-seconds)"},
     Row{"/survivor_lock_time_us", "lock time of survivors (us)"},
+    Row{"/survivor_request_latency_us", "requests of survivors (us)"},
+    Row{"/survivor_retryable_count", "refusals on survivors"},
     Row{"/conflict_free_request_latency_us", "conflict-free requests (us)"},
     Row{"/unaffected_request_latency_us", "probes among survivors (us)"},
     Row{"/lock_time_after_recovery_us", "lock time after recovery (us)"},

@@ -120,6 +120,43 @@ def create_fault_cases() -> list[Case]:
         f"--seed 12 {OVERLAPPING_FAULTS}", f"{RECOVERY} {RESOLUTION}")
 
 
+def create_national_cases() -> list[Case]:
+    """A sale opening through each server event. A run needs 32 cores and 24 GiB."""
+    sale = "--workload national --round-trip-us 100 --seed 7919"
+    figures = """conflict_free_request_latency_us.max survivor_request_latency_us.max
+        survivor_retryable_count disturbance.steady_p99_us disturbance.max_p99_us
+        disturbance.above_target_s disturbance.doubled_s demotion_count eviction_count
+        bytes_per_lock preload_s"""
+    events = {
+        "crash": (8, "kill:3@2"),
+        "pause": (8, "pause:3@2"),
+        "partition": (8, "isolate:3@2"),
+        "short-pause": (12, "pause:3@2 resume:3@2.5"),
+        "two-crashes": (8, "kill:2,3@2"),
+        "crash-in-leave": (8, "leave:2@2 kill:3@2.5"),
+        "crash-in-join": (20, "leave:2@2 restart:2@12 kill:3@12.5"),
+        "drain": (20, "drain:3@2 undrain:3@11"),
+        "leave-and-join": (20, "leave:3@2 restart:3@11"),
+    }
+    cases = [case for name, (duration_s, faults) in events.items()
+             for case in create_bench_cases(
+                 f"national/{name}", f"{sale} --duration {duration_s} "
+                 + " ".join(f"--fault {fault}" for fault in faults.split()), figures)]
+    cases += create_bench_cases(
+        "national/crash-small", f"{sale} --duration 8 --fault kill:3@2 --resources 2000000",
+        figures)
+    cases += create_bench_cases(
+        "national/crash-ticketing", f"{TICKETING} --seed 7919 --names hashed --duration 4 "
+        "--rate 3000000 --regions 10 --resources 20000000 --sessions 400000 --fault kill:3@1",
+        figures)
+    cases += create_bench_cases("national/steady", f"{sale} --duration 8", f"{MEMORY} {OUTCOMES}",
+                                "interlock valkey none")
+    return cases + create_bench_cases(
+        "national-soak/30-minutes", f"{sale} --duration 1800",
+        f"{MEMORY} {OUTCOMES} demotion_count disturbance.max_p99_us memory_mib.first "
+        "memory_mib.last")
+
+
 def list_timeline_figures(duration_s: int) -> str:
     return " ".join(f"timeline.{index}.{figure}" for figure in ("lock_time_p99_us", "commits_per_s")
                     for index in range(10 * duration_s))
@@ -325,7 +362,7 @@ def create_cases() -> list[Case]:
         *create_overload_cases(), *create_stall_cases(), *create_thrashing_cases(),
         *create_session_cases(), *create_mechanism_cases(), *create_interface_cases(),
         *create_sqlite_cases(), *create_contention_cases(), *create_admission_cases(),
-        *create_contended_trace_cases(),
+        *create_contended_trace_cases(), *create_national_cases(),
         *(Case(f"traces/{workload}/{backend}", programs.measure_trace,
                (workload, f"--backend {backend}"))
           for workload in ("order-entry", "page-cache", "long-transactions", "long-disjoint",

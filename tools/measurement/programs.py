@@ -4,7 +4,9 @@ import contextlib
 import functools
 import itertools
 import json
+import math
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -19,6 +21,27 @@ COMMON_FIGURES = """requests_per_s transaction_lock_time_us.p50 transaction_lock
     messages_per_request cpu_us_per_request"""
 OPERATOR_COMMANDS = ["status", "blockers", "locks --prefix seat/1", "deadlocks", "events",
                      "top --count 1 --interval 100", "waits"]
+TARGET_P99_US = 6000
+
+
+def summarize_disturbance(report: dict[str, Any]) -> Figures:
+    """Returns the p99 lock time before the first fault, and the seconds from that fault until it
+    stays below TARGET_P99_US, and below twice its earlier value."""
+    fault_s = min((fault["time_s"] for fault in report["faults"]), default=report["duration_s"])
+    timeline = [(interval["time_s"], interval["lock_time_p99_us"] or math.inf)
+                for interval in report["timeline"]]
+    steady_us = statistics.median(
+        [p99_us for time_s, p99_us in timeline if time_s < fault_s] or [math.inf])
+    end_times_s = [time_s for time_s, _ in timeline[1:]] + [math.inf]
+
+    def find_excess_duration(limit_us: float) -> float:
+        return max([0.0] + [end_s - fault_s for (_, p99_us), end_s in zip(timeline, end_times_s)
+                            if p99_us >= limit_us])
+
+    return {"steady_p99_us": steady_us,
+            "max_p99_us": max((p99_us for _, p99_us in timeline), default=math.inf),
+            "above_target_s": find_excess_duration(TARGET_P99_US),
+            "doubled_s": find_excess_duration(2 * steady_us)}
 
 
 def select_figures(output: str, figure_paths: str) -> Figures:
@@ -30,6 +53,8 @@ def select_figures(output: str, figure_paths: str) -> Figures:
                  for sample in report["memory_timeline"]] or [0]
     report["memory_mib"] = {"first": sizes_mib[0], "middle": sizes_mib[len(sizes_mib) // 2],
                             "last": sizes_mib[-1], "max": max(sizes_mib)}
+    if "disturbance." in figure_paths:
+        report["disturbance"] = summarize_disturbance(report)
     if table := report.get("hot_table"):
         victim_counts = table["table_victims_per_group"] + table["row_victims_per_group"]
         table["min_victims_per_group"] = min(victim_counts, default=None)
