@@ -27,9 +27,11 @@ TARGET_P99_US = 6000
 def summarize_disturbance(report: dict[str, Any]) -> Figures:
     """Returns the p99 lock time before the first fault, and the seconds from that fault until it
     stays below TARGET_P99_US, and below twice its earlier value."""
-    fault_s = min((fault["time_s"] for fault in report["faults"]), default=report["duration_s"])
-    timeline = [(interval["time_s"], interval["lock_time_p99_us"] or math.inf)
-                for interval in report["timeline"]]
+    fault_s: float = min((fault["time_s"] for fault in report["faults"]),
+                         default=report["duration_s"])
+    timeline: list[tuple[float, float]] = [
+        (interval["time_s"], interval["lock_time_p99_us"] or math.inf)
+        for interval in report["timeline"]]
     steady_us = statistics.median(
         [p99_us for time_s, p99_us in timeline if time_s < fault_s] or [math.inf])
     end_times_s = [time_s for time_s, _ in timeline[1:]] + [math.inf]
