@@ -15,6 +15,10 @@ struct ListLinks {
 template <typename Record>
 class IndexList {
  public:
+  IndexList() = default;
+  // `front` is the result of get_front() for an existing list.
+  explicit IndexList(PoolIndex front) : front_(front) {}
+
   bool is_empty() const { return front_ == 0; }
   // These return 0 where there is no such record.
   PoolIndex get_front() const { return front_; }

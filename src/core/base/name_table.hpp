@@ -21,9 +21,7 @@ class NameTable {
   // The two dependent cache misses of find(). prefetch_record() reads the slot.
   void prefetch_slot(std::uint64_t hash) const { index_.prefetch_slot(hash); }
   void prefetch_record(std::uint64_t hash) const {
-    if (const PoolIndex index = index_.find(hash, [](PoolIndex /*index*/) { return true; })) {
-      records_.prefetch_record(index);
-    }
+    records_.prefetch_record(index_.find_first(hash));
   }
 
   // `name` must not be in the table.

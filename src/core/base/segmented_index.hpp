@@ -19,6 +19,11 @@ class SegmentedIndex {
     return slot != nullptr ? slot->index : 0;
   }
 
+  // For callers that accept a collision of the hash bits that the index keeps.
+  PoolIndex find_first(std::uint64_t hash) const {
+    return find(hash, [](PoolIndex /*index*/) { return true; });
+  }
+
   // Starts to load the cache line at which a search for `hash` begins.
   void prefetch_slot(std::uint64_t hash) const {
     const Segment& segment = segments_[get_segment_index(hash)];

@@ -20,6 +20,7 @@ LockIndex LockTable::create_lock(std::string_view name) {
   LockRecord& record = locks_[lock];
   record.generation = ++last_generation_ & kMaxGeneration;
   names_.assign(record.name, name);
+  name_index_.add_lock(lock);
   return lock;
 }
 
@@ -109,6 +110,7 @@ void LockTable::destroy_lock(LockIndex lock) {
                   "lock={} revocable_grant={}", lock, record.revocable_grant);
   values_.clear(record.value);
   values_.clear(record.staged_value);
+  name_index_.remove_lock(lock);
   names_.clear(record.name);
   locks_.free(lock);
 }
@@ -322,6 +324,7 @@ void LockTable::trim_memory(TrimBudget& budget) {
   requests_.trim_memory(budget);
   transactions_.records_.trim_memory(budget);
   transactions_.name_index_.trim_memory(budget);
+  name_index_.trim_memory(budget);
   names_.trim_memory(budget);
   values_.trim_memory(budget);
 }

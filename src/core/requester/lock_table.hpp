@@ -1,6 +1,7 @@
 // This node's locks and requests. Sends no message and emits no event.
 #pragma once
 
+#include "requester/lock_name_index.hpp"
 #include "requester/wait_index.hpp"
 
 namespace interlock {
@@ -132,6 +133,14 @@ class LockTable {
   TransactionSummary summarize_transaction(PoolIndex lock) const;
   LockDescription describe_lock(PoolIndex lock) const;
 
+  // See LockNameIndex. These cover every record, whatever its owner and binding.
+  template <typename Visitor>
+  void visit_named_locks(std::uint64_t name_hash, Visitor&& visit) {
+    name_index_.visit_locks(name_hash, visit);
+  }
+  void prefetch_name(std::uint64_t name_hash) const { name_index_.prefetch_slot(name_hash); }
+  void prefetch_named_locks(std::uint64_t name_hash) const { name_index_.prefetch_lock(name_hash); }
+
   const Pool<LockRecord>& get_locks() const { return locks_; }
   // The locks that are held or pending. An ended one keeps its record until its master answers.
   std::uint32_t get_application_lock_count() const { return application_lock_count_; }
@@ -158,6 +167,7 @@ class LockTable {
   std::uint32_t application_lock_count_ = 0;
   Pool<RequestRecord> requests_;
   NameStore names_;
+  LockNameIndex name_index_{locks_};
   ValueStore values_;
   boost::intrusive::multiset<RequestRecord> timeouts_;
   TransactionTable transactions_;

@@ -1,0 +1,71 @@
+#include "requester/lock_name_index.hpp"
+
+#include <boost/container/static_vector.hpp>
+
+#include "base/name.hpp"
+
+namespace interlock {
+namespace {
+
+// The cache misses of this many insertions overlap.
+constexpr std::size_t kInsertionBatchSize = 16;
+
+std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15U; }
+
+}  // namespace
+
+[[gnu::noinline]] void LockNameIndex::index_oldest_locks(std::size_t count) {
+  for (std::size_t position = 0; position < count;) {
+    boost::container::static_vector<std::pair<PoolIndex, std::uint64_t>, kInsertionBatchSize> batch;
+    for (; position < count && batch.size() < batch.capacity(); ++position) {
+      if (const LockIndex lock = resolve_record_id(locks_, recent_locks_[position]); lock != 0) {
+        batch.emplace_back(lock, HashedName(locks_[lock].name.get_view()).hash);
+        first_locks_.prefetch_slot(batch.back().second);
+      }
+    }
+    for (const auto& [lock, name_hash] : batch) {
+      insert_lock(lock, name_hash);
+    }
+  }
+  recent_locks_.erase(recent_locks_.begin(), recent_locks_.begin() + count);
+}
+
+void LockNameIndex::insert_lock(PoolIndex lock, std::uint64_t name_hash) {
+  locks_[lock].is_name_indexed = true;
+  if (first_locks_.find_first(name_hash) == 0) {
+    return first_locks_.insert(name_hash, lock);
+  }
+  const PoolIndex duplicate = duplicates_.allocate();
+  duplicates_[duplicate].lock = lock;
+  duplicates_by_lock_.insert(hash_lock_index(lock), duplicate);
+  IndexList<Duplicate> list(duplicate_lists_.find_first(name_hash));
+  if (list.is_empty()) {
+    duplicate_lists_.insert(name_hash, duplicate);
+  }
+  list.push_back(duplicates_, duplicate);
+}
+
+[[gnu::noinline]] void LockNameIndex::erase_lock(PoolIndex lock) {
+  const std::uint64_t name_hash = HashedName(locks_[lock].name.get_view()).hash;
+  if (first_locks_.erase(name_hash, lock)) {
+    return;
+  }
+  const PoolIndex duplicate = duplicates_by_lock_.find(
+      hash_lock_index(lock), [&](PoolIndex other) { return duplicates_[other].lock == lock; });
+  duplicates_by_lock_.erase(hash_lock_index(lock), duplicate);
+  IndexList<Duplicate> list(duplicate_lists_.find_first(name_hash));
+  list.erase(duplicates_, duplicate);
+  if (duplicate_lists_.erase(name_hash, duplicate) && !list.is_empty()) {
+    duplicate_lists_.insert(name_hash, list.get_front());
+  }
+  duplicates_.free(duplicate);
+}
+
+void LockNameIndex::trim_memory(TrimBudget& budget) {
+  first_locks_.trim_memory(budget);
+  duplicates_.trim_memory(budget);
+  duplicate_lists_.trim_memory(budget);
+  duplicates_by_lock_.trim_memory(budget);
+}
+
+}  // namespace interlock
