@@ -35,16 +35,17 @@ declare_component(transport config posix protocol)
 declare_component(metrics posix)
 declare_component(shared_storage protocol)
 declare_component(disk config metrics persistent posix protocol shared_storage transport)
-declare_component(admin config deadlock disk engine lock membership metrics posix protocol recovery
-                  transport)
+declare_component(backends config disk shared_storage)
+declare_component(admin backends config deadlock disk engine lock membership metrics posix protocol
+                  recovery shared_storage transport)
 
 # src/api: libinterlock.
 declare_component(session posix)
 declare_component(client lock posix protocol session)
 declare_component(dispatch engine lock posix protocol session transport)
 declare_component(runtime client dispatch session
-                  admin config deadlock disk engine fencing lock membership posix protocol
-                  shared_storage transport)
+                  admin backends config deadlock disk engine fencing lock membership posix
+                  protocol shared_storage transport)
 declare_component(c_api posix)
 
 # src/database: the SQLite extension, which uses only the public API.
@@ -54,7 +55,7 @@ declare_component(sqlite storage)
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)
 declare_component(server admin config lock posix runtime)
-declare_component(cli admin cluster config disk membership posix protocol server)
+declare_component(cli admin backends cluster config disk membership posix protocol server)
 
 # System headers that src/core may not include, and the file that maps the pools' memory.
 set(io_header_pattern "sys/.*|netinet/.*|spdlog/.*|fcntl.h|netdb.h|poll.h|pthread.h|unistd.h")

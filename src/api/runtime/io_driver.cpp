@@ -1,6 +1,6 @@
 #include "runtime/io_driver.hpp"
 
-#include "disk/image_backend.hpp"
+#include "backends/backends.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::detail {
@@ -8,6 +8,9 @@ namespace {
 
 std::shared_ptr<disk::PositionTracker> make_position_tracker(const NodeResources& resources) {
   const ClusterConfig& config = resources.config;
+  if (config.has_voters()) {
+    return nullptr;
+  }
   const NodeConfig& node = *config.find_node(resources.engine_config.membership.node);
   return std::make_shared<disk::PositionTracker>(
       disk::StateFile(disk::get_state_file(node.pid_file), config.cluster_id),
@@ -53,13 +56,13 @@ IoDriver::IoDriver(NodeResources& resources, Engine& engine, transport::Poller& 
           .max_packet_rate = config_.policy.max_packet_rate,
           .get_disk_run_id = [this] { return get_disk_run_id(); }},
       std::move(resources.listening_socket), poller, send_queue, listener, log_.get_logger());
-  storage_ = std::make_unique<disk::ImageBackend>(config_, disk_positions_);
+  storage_ = backends::open_storage_backend(config_, disk_positions_);
 }
 
 void IoDriver::post_control_reply(ControlReply reply) {
   tasks_.post_task([this, reply = std::move(reply)] {
     // The node may have told another one since that it has no lease.
-    const bool is_revoked = reply.outcome == ControlOutcome::ok &&
+    const bool is_revoked = reply.outcome == ControlOutcome::ok && disk_positions_ &&
                             disk_positions_->get_run_gate()->get_admitted_run_id() == 0;
     if (get_node_state(engine_) == NodeState::member) {
       engine_.receive_control_reply(is_revoked ? ControlReply{reply.id, ControlOutcome::unavailable}

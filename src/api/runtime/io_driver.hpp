@@ -52,9 +52,14 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   Status submit_operation(const Operation& operation, std::span<std::byte> buffer,
                           Callback callback) override;
   // Thread-safe.
-  std::uint64_t get_disk_run_id() const { return disk_positions_->get_connected_run_id(); }
-  disk::PositionTracker& get_disk_positions() const { return *disk_positions_; }
-  std::uint64_t get_disk_size() const { return disk_positions_->get_data_size(); }
+  std::uint64_t get_disk_run_id() const {
+    return disk_positions_ ? disk_positions_->get_connected_run_id() : 0;
+  }
+  // Returns null with voters, since the node then uses no image file.
+  disk::PositionTracker* get_disk_positions() const { return disk_positions_.get(); }
+  std::uint64_t get_disk_size() const {
+    return disk_positions_ ? disk_positions_->get_data_size() : config_.disk.size;
+  }
   fencing::ProcessList* get_processes() { return agents_.get_processes(); }
   // These two follow TaskQueue::close(). After the first, no operation's buffer is in use.
   void close_data_device() {

@@ -161,7 +161,8 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
       std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
                                 current_keys.keys, *std::move(listener), std::move(connections));
   if (Status status = runtime->join(options); !status.is_ok()) {
-    Status verdict = runtime->inspector_.disk_positions.get_run_gate()->get_verdict();
+    disk::PositionTracker* positions = runtime->inspector_.disk_positions;
+    Status verdict = positions != nullptr ? positions->get_run_gate()->get_verdict() : Status();
     return verdict.get_code() == StatusCode::io_error ? verdict : status;
   }
   get_page(*runtime->page_).is_admission_enabled = config->limits.is_load_control_enabled;
@@ -224,7 +225,9 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
     }
   };
   SeenDiskState seen = update_seen_disk_state(config_, node, {});
-  loop_.get_driver().get_disk_positions().get_run_gate()->set_continuity(seen.continuity);
+  if (disk::PositionTracker* positions = loop_.get_driver().get_disk_positions()) {
+    positions->get_run_gate()->set_continuity(seen.continuity);
+  }
   admin::JoinDelay join_delay = connections_ ? connections_->get_join_delay() : admin::JoinDelay();
   return {config_,
           node,
@@ -448,10 +451,12 @@ void Runtime::save_seen_disk_state() try {
     if (membership.get_self() != MemberId::none) {
       seen.has_left = final_status_.state == NodeState::left;
     }
-    seen.position = inspector_.disk_positions.get_position();
-    seen.continuity = final_status_.state == NodeState::left
-                          ? disk::Continuity()
-                          : inspector_.disk_positions.get_run_gate()->get_continuity();
+    if (disk::PositionTracker* positions = inspector_.disk_positions) {
+      seen.position = positions->get_position();
+      seen.continuity = final_status_.state == NodeState::left
+                            ? disk::Continuity()
+                            : positions->get_run_gate()->get_continuity();
+    }
     if (membership.get_record().epoch != 0) {
       seen.record = {membership.get_record_revision(),
                      membership.get_record().copy_without_events()};

@@ -8,7 +8,7 @@ interlock_add_component(admin
           history/deadlock_log.cpp history/history_files.cpp history/history_task.cpp
           history/wait_recorder.cpp history/wait_sampling.cpp history/wait_summary.cpp
           client/record_client.cpp
-  LIBRARIES interlock_disk interlock_engine interlock_metrics interlock_transport
+  LIBRARIES interlock_backends interlock_engine interlock_metrics interlock_transport
             nlohmann_json::nlohmann_json)
 set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
                             INTERLOCK_VERSION="${PROJECT_VERSION}")

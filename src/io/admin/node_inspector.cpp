@@ -72,17 +72,17 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
     report.metrics_address = format_address(address);
   }
   Statistics statistics;
-  disk::RunGate& gate = *disk_positions.get_run_gate();
+  disk::RunGate* gate = disk_positions != nullptr ? disk_positions->get_run_gate() : nullptr;
   report.image_wait = image_wait->get_wait();
   run_on_engine([&](const Engine& engine) {
     read_membership(engine, report);
-    if (report.image_wait && report.image_wait->awaited_nodes != 0 &&
-        gate.confirm_run(query.confirmed_disk_run_id)) {
+    if (gate != nullptr && report.image_wait && report.image_wait->awaited_nodes != 0 &&
+        gate->confirm_run(query.confirmed_disk_run_id)) {
       report.image_wait->is_confirmed = true;
       log_action("confirmed that the served image is the newest");
     }
-    if (query.claimed_disk_run_id != 0 && !report.has_lease()) {
-      gate.revoke_admission(query.claimed_disk_run_id);
+    if (gate != nullptr && query.claimed_disk_run_id != 0 && !report.has_lease()) {
+      gate->revoke_admission(query.claimed_disk_run_id);
     }
     report.has_membership_subscriber = has_membership_subscriber();
     statistics = engine.get_statistics();
@@ -112,9 +112,11 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
       report.record = previous_record.record;
     }
   }
-  report.disk_run_id = disk_positions.get_connected_run_id();
-  report.disk_position = disk_positions.get_position();
-  report.requested_disk_run_id = gate.get_requested_identity().position.run_id;
+  if (gate != nullptr) {
+    report.disk_run_id = disk_positions->get_connected_run_id();
+    report.disk_position = disk_positions->get_position();
+    report.requested_disk_run_id = gate->get_requested_identity().position.run_id;
+  }
   report.cpu_protection = cpu_protection;
 #define INTERLOCK_REPORT_STATISTIC(name) report.statistics.push_back({#name, statistics.name});
   INTERLOCK_FOR_EACH_STATISTIC(INTERLOCK_REPORT_STATISTIC)

@@ -54,7 +54,7 @@ struct NodeInspector {
   std::function<bool()> has_membership_subscriber;
   OwnerDescriber describe_owner;
   std::function<void(LockId lock)> terminate_owner;
-  disk::PositionTracker& disk_positions;  // Has a RunGate.
+  disk::PositionTracker* disk_positions = nullptr;  // Has a RunGate. Null with voters.
   // False for an embedded node that could not create its socket, and runs without one.
   std::function<bool()> needs_socket_file;
   // Logs an operator's action. It is called within run_on_engine.

@@ -279,7 +279,7 @@ class RunVerifier {
   // A member writes no heartbeat until its own check ends, which a required answer can delay. A
   // joining node would evict it meanwhile, so it lets the members go first.
   Status verify_member_admissions() {
-    if (unadmitted_members_ == 0 || inspector_.disk_positions.get_connected_run_id() != 0) {
+    if (unadmitted_members_ == 0 || inspector_.disk_positions->get_connected_run_id() != 0) {
       return {};
     }
     const MonotonicTime now = std::chrono::steady_clock::now();
@@ -332,7 +332,7 @@ class RunVerifier {
   }
 
   const NodeInspector& inspector_;
-  const disk::RunGate& gate_ = *inspector_.disk_positions.get_run_gate();
+  const disk::RunGate& gate_ = *inspector_.disk_positions->get_run_gate();
   const disk::RunGate::Request request_;
   const std::stop_token stop_token_;
   const std::vector<NodeConfig> peers_ = list_possible_peers(inspector_);
@@ -358,7 +358,7 @@ class RunVerifier {
 
 void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,
                      const std::stop_token& stop_token) {
-  disk::RunGate& gate = *inspector.disk_positions.get_run_gate();
+  disk::RunGate& gate = *inspector.disk_positions->get_run_gate();
   std::optional<RunVerifier> verifier;
   std::string logged_message;
   while (const std::optional<disk::RunGate::Request> request = gate.wait_for_request(stop_token)) {
@@ -395,12 +395,15 @@ void decide_requests(const NodeInspector& inspector, spdlog::logger& logger,
 
 }  // namespace
 
-SplitCheck::SplitCheck(const NodeInspector& inspector, spdlog::logger& logger)
-    : thread_(posix::start_thread_without_signals(
-          [&inspector, &logger, stop_token = stop_source_.get_token()] {
-            pthread_setname_np(pthread_self(), "interlock-split");
-            decide_requests(inspector, logger, stop_token);
-          })) {}
+SplitCheck::SplitCheck(const NodeInspector& inspector, spdlog::logger& logger) {
+  if (inspector.disk_positions != nullptr) {
+    thread_ = posix::start_thread_without_signals(
+        [&inspector, &logger, stop_token = stop_source_.get_token()] {
+          pthread_setname_np(pthread_self(), "interlock-split");
+          decide_requests(inspector, logger, stop_token);
+        });
+  }
+}
 
 void SplitCheck::stop() {
   stop_source_.request_stop();

@@ -48,12 +48,38 @@ Result<std::vector<PresharedKey>> load_keys(const std::filesystem::path& key_fil
 inline constexpr std::uint64_t kMinDiskSize = std::uint64_t{1} << 20;
 inline constexpr std::uint64_t kMaxDiskSize = std::uint64_t{1} << 50;
 
+// Where the user data and the lock log are. All but `image` need kVoterCount voters.
+enum class DiskBackend : std::uint8_t {
+  image,  // An image file behind `interlock disk`, which is also the only voter.
+  rbd,    // A Ceph RBD image.
+  san,    // A block device that every node opens, fenced by agents.
+  local,  // A file that every node opens, so all of them run on one host.
+};
+
 struct DiskConfig {
   Address address;
   std::filesystem::path image_file;
   std::uint64_t size = std::uint64_t{256} << 20;  // Bytes of user data.
   std::filesystem::path pid_file;
   Address metrics_address;  // Prometheus endpoint; port 0 disables it.
+  DiskBackend backend = DiskBackend::image;
+  std::filesystem::path device_file;  // Of `san` and `local`.
+  std::string rbd_pool;
+  std::string rbd_image;
+  std::string ceph_user = "interlock";
+  std::filesystem::path ceph_config_file;   // Empty for Ceph's default.
+  std::filesystem::path ceph_keyring_file;  // Empty for Ceph's default.
+};
+
+inline constexpr std::size_t kVoterCount = 3;
+
+// A voter's ID is its index in ClusterConfig::voters.
+struct VoterConfig {
+  std::uint32_t id = 0;
+  Address address;
+  Address metrics_address;  // Prometheus endpoint; port 0 disables it.
+  std::filesystem::path state_file;
+  std::filesystem::path pid_file;
 };
 
 enum class FenceAction : std::uint8_t { off, reboot };
@@ -75,6 +101,7 @@ struct ClusterConfig {
   std::string cluster_id;
   std::filesystem::path key_file;
   DiskConfig disk;
+  std::vector<VoterConfig> voters;  // Empty with DiskBackend::image.
   std::vector<NodeConfig> nodes;
   MembershipTiming timing;
   RequesterLimits limits;
@@ -84,6 +111,7 @@ struct ClusterConfig {
   std::shared_ptr<const void> port_reservation;
   std::filesystem::path source_file;  // Set by load_config().
 
+  bool has_voters() const { return !voters.empty(); }
   // Returns null if the file has no such node.
   const NodeConfig* find_node(NodeId id) const;
 };
@@ -98,13 +126,18 @@ Result<ClusterConfig> make_config(const std::filesystem::path& directory,
                                   const Address& disk_address,
                                   const std::vector<Address>& node_addresses);
 
+// Replaces the disk service of `config` by one voter per address, with its paths in `directory`.
+// The caller sets the other keys of `backend`.
+void set_voters(ClusterConfig& config, DiskBackend backend, const std::filesystem::path& directory,
+                const std::vector<Address>& addresses);
+
 // Sets config.port_reservation for a local cluster that was loaded from its file.
 Status reserve_local_ports(ClusterConfig& config);
 
 // Returns a configuration with a new cluster ID, free loopback ports, and every path in
-// `directory`.
+// `directory`. `voter_count` is 1 for DiskBackend::image, or kVoterCount for DiskBackend::local.
 Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
-                                        std::size_t node_count);
+                                        std::size_t node_count, std::size_t voter_count = 1);
 
 struct Setting {
   std::string key;    // Such as "timing.lease_period_ms" or, for node ID 3, "node.3.address".

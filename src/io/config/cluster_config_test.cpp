@@ -89,6 +89,41 @@ TEST_F(ClusterConfigTest, NamesFileKeyAndValueOfEachError) {
   }
 }
 
+TEST_F(ClusterConfigTest, RefusesUnsafeAndPointlessStorage) {
+  const std::string header = "cluster_id = 'rail'\n[[node]]\nid = 0\naddress = 'n:1'\n";
+  const std::string two_voters =
+      "[[voter]]\nid = 2\naddress = 'c:1'\n[[voter]]\nid = 1\naddress = 'b:1'\n";
+  const std::string voters = two_voters + "[[voter]]\nid = 0\naddress = 'a:1'\n";
+  const std::string rbd = "[disk]\nbackend = 'RBD'\nrbd_pool = 'p'\nrbd_image = 'i'\n";
+  const std::string san = "[disk]\nbackend = 'san'\ndevice_file = '/dev/sdb'\n";
+  EXPECT_EQ(load_text(header + voters + rbd)->voters.at(0).address.host, "a");
+  EXPECT_TRUE(load_text(header + "fence_agent = 'fence_scsi'\n" + voters + san).is_ok());
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {voters, "[[voter]] tables need disk.backend"},
+      {rbd, "needs 3 [[voter]] tables, and the file has 0"},
+      {two_voters + rbd, "and the file has 2"},
+      {two_voters + "[[voter]]\nid = 1\naddress = 'a:1'\n" + rbd, "id = 1 duplicates"},
+      {two_voters + "[[voter]]\nid = 0\naddress = 'n:1'\n" + rbd, "duplicates voter 0: address"},
+      {voters + rbd + "image_file = 'x'", "disk.image_file has no effect with disk.backend = rbd"},
+      {voters + "[disk]\nbackend = 'rbd'", "needs disk.rbd_pool"},
+      {voters + "[disk]\nbackend = 'local'", "needs disk.device_file"},
+      {voters + san, "needs a fence_agent for node 0"},
+  };
+  for (const auto& [addition, expected_message] : cases) {
+    EXPECT_THAT(load_text(header + addition).get_status().get_message(),
+                HasSubstr(expected_message));
+  }
+}
+
+TEST_F(ClusterConfigTest, ReadsBackVoters) {
+  const ClusterConfig config = *make_local_config(directory_.get_path(), 2, kVoterCount);
+  ASSERT_TRUE(create_config_files(config, config_file_).is_ok());
+  const ClusterConfig loaded = *load_config(config_file_);
+  EXPECT_EQ(loaded.disk.device_file, config.disk.device_file);
+  EXPECT_EQ(loaded.voters.at(2).metrics_address, config.voters[2].metrics_address);
+  EXPECT_EQ(loaded.voters.at(1).state_file, directory_.get_path() / "voter-1.state");
+}
+
 TEST_F(ClusterConfigTest, RefusesMalformedAddresses) {
   for (const char* text : {"", "host", "host:", ":1", "host:0", "host:-1", "host:1x", "::1:7",
                            "[]:1", "[:1", "a b:1"}) {
@@ -165,6 +200,7 @@ TEST_F(ClusterConfigTest, DocumentsEveryKey) {
   ClusterConfig config = *load_text(kMinimalConfig);
   visit_keys(config, verify_key);
   visit_keys(config.nodes[0], verify_key);
+  visit_keys(config.voters.emplace_back(), verify_key);
   visit_sections(config, [&](std::string_view, auto& section) { visit_keys(section, verify_key); });
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <concepts>
 #include <set>
@@ -193,6 +194,34 @@ NodeConfig read_node(const toml::table& table, std::size_t index,
   return node;
 }
 
+std::vector<VoterConfig> read_voters(const toml::array& tables,
+                                     const std::filesystem::path& directory) {
+  std::vector<VoterConfig> voters;
+  for (const toml::node& node : tables) {
+    const toml::table& table = *node.as_table();
+    TableReader reader(table, fmt::format("voter[{}].", voters.size()), directory);
+    VoterConfig& voter = voters.emplace_back(
+        make_default_voter(directory, table["id"].value_exact<std::int64_t>().value_or(0)));
+    visit_keys(voter, reader);
+    reader.verify_keys({"id", "address"});
+    if (voter.address.port == 0) {
+      reader.reject_value("address", "\"HOST:PORT\"");
+    }
+  }
+  std::ranges::sort(voters, {}, &VoterConfig::id);
+  return voters;
+}
+
+void verify_backend_keys(const toml::table& disk, DiskBackend backend) {
+  for (const auto& [key, value] : disk) {
+    if (!is_backend_key(backend, key.str())) {
+      throw ConfigError(fmt::format("line {}: disk.{} has no effect with disk.backend = {}",
+                                    key.source().begin.line, key.str(),
+                                    kDiskBackendNames.at(static_cast<std::size_t>(backend))));
+    }
+  }
+}
+
 ClusterConfig read_config(const toml::table& root, const std::filesystem::path& directory) {
   ClusterConfig config = make_default_config(directory);
   TableReader root_reader(root, "", directory);
@@ -217,8 +246,18 @@ ClusterConfig read_config(const toml::table& root, const std::filesystem::path& 
       config.nodes.push_back(read_node(*node.as_table(), config.nodes.size(), directory));
     }
   }
+  if (const toml::node* voters = root_reader.find_key("voter")) {
+    if (!voters->is_array_of_tables()) {
+      root_reader.reject_value("voter", "[[voter]] tables");
+    }
+    config.voters = read_voters(*voters->as_array(), directory);
+  }
   root_reader.verify_keys({"cluster_id"});
-  if (config.disk.address.port == 0) {
+  if (const toml::table* disk = root["disk"].as_table()) {
+    verify_backend_keys(*disk, config.disk.backend);
+  }
+  if (config.disk.backend == DiskBackend::image && !config.has_voters() &&
+      config.disk.address.port == 0) {
     throw ConfigError("the required key disk.address is missing");
   }
   if (const Status status = validate_config(config); !status.is_ok()) {

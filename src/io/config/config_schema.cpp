@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "config/identifier.hpp"
 
@@ -32,6 +33,39 @@ Status validate_timing(const MembershipTiming& timing) {
   return {};
 }
 
+Status validate_backend(const ClusterConfig& config) {
+  const DiskConfig& disk = config.disk;
+  const std::string_view name = kDiskBackendNames.at(static_cast<std::size_t>(disk.backend));
+  if (disk.backend == DiskBackend::image) {
+    return !config.has_voters()
+               ? Status()
+               : make_error(
+                     "[[voter]] tables need disk.backend = rbd, san or local: the loss of an image "
+                     "file's host would stop the cluster in spite of the voters");
+  }
+  if (config.voters.size() != kVoterCount) {
+    return make_error("disk.backend = {} needs {} [[voter]] tables, and the file has {}", name,
+                      kVoterCount, config.voters.size());
+  }
+  if (disk.backend == DiskBackend::rbd) {
+    return !disk.rbd_pool.empty() && !disk.rbd_image.empty()
+               ? Status()
+               : make_error("disk.backend = rbd needs disk.rbd_pool and disk.rbd_image");
+  }
+  if (disk.device_file.empty()) {
+    return make_error("disk.backend = {} needs disk.device_file", name);
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (disk.backend == DiskBackend::san && node.fence_agent.empty()) {
+      return make_error(
+          "disk.backend = san needs a fence_agent for node {}: nothing else stops its writes "
+          "after an eviction",
+          node.id);
+    }
+  }
+  return {};
+}
+
 // Addresses and IDs are unique in the cluster, and paths are unique on their host.
 Status validate_uniqueness(const ClusterConfig& config) {
   Status status;
@@ -53,10 +87,19 @@ Status validate_uniqueness(const ClusterConfig& config) {
                 format_address(metrics_address));
     }
   };
-  add_addresses("disk.", config.disk.address, config.disk.metrics_address);
-  add_value("key_file", config.disk.address.host, config.key_file);
-  add_value("disk.image_file", config.disk.address.host, config.disk.image_file);
-  add_value("disk.pid_file", config.disk.address.host, config.disk.pid_file);
+  if (!config.has_voters()) {
+    add_addresses("disk.", config.disk.address, config.disk.metrics_address);
+    add_value("key_file", config.disk.address.host, config.key_file);
+    add_value("disk.image_file", config.disk.address.host, config.disk.image_file);
+    add_value("disk.pid_file", config.disk.address.host, config.disk.pid_file);
+  }
+  for (const VoterConfig& voter : config.voters) {
+    const std::string prefix = fmt::format("voter {}: ", voter.id);
+    add_value(prefix + "id", "voters", std::to_string(voter.id));
+    add_addresses(prefix, voter.address, voter.metrics_address);
+    add_value(prefix + "state_file", voter.address.host, voter.state_file);
+    add_value(prefix + "pid_file", voter.address.host, voter.pid_file);
+  }
   for (std::size_t index = 0; index < config.nodes.size(); ++index) {
     const NodeConfig& node = config.nodes[index];
     const std::string prefix = fmt::format("node[{}].", index);
@@ -80,6 +123,12 @@ NodeConfig make_default_node(const std::filesystem::path& directory, NodeId id) 
   return {.id = id,
           .socket_file = directory / fmt::format("node-{}.sock", id),
           .pid_file = directory / fmt::format("node-{}.pid", id)};
+}
+
+VoterConfig make_default_voter(const std::filesystem::path& directory, std::uint32_t id) {
+  return {.id = id,
+          .state_file = directory / fmt::format("voter-{}.state", id),
+          .pid_file = directory / fmt::format("voter-{}.pid", id)};
 }
 
 ClusterConfig make_default_config(const std::filesystem::path& directory) {
@@ -115,8 +164,9 @@ Status validate_config(const ClusterConfig& config) {
           node.id);
     }
   }
-  const Status status = validate_timing(config.timing);
-  return status.is_ok() ? validate_uniqueness(config) : status;
+  INTERLOCK_RETURN_IF_ERROR(validate_backend(config));
+  INTERLOCK_RETURN_IF_ERROR(validate_timing(config.timing));
+  return validate_uniqueness(config);
 }
 
 }  // namespace interlock

@@ -16,7 +16,10 @@ namespace interlock {
 inline constexpr std::array<std::string_view, 2> kPlacementNames{"directory_node", "adaptive"};
 // Indexed by FenceAction.
 inline constexpr std::array<std::string_view, 2> kFenceActionNames{"off", "reboot"};
+// Indexed by DiskBackend.
+inline constexpr std::array<std::string_view, 4> kDiskBackendNames{"image", "rbd", "san", "local"};
 
+constexpr const auto& get_value_names(DiskBackend /*value*/) { return kDiskBackendNames; }
 constexpr const auto& get_value_names(Placement /*value*/) { return kPlacementNames; }
 constexpr const auto& get_value_names(FenceAction /*value*/) { return kFenceActionNames; }
 template <typename Type>
@@ -31,6 +34,7 @@ struct ByteCount {
 
 // The values of a node's optional keys, for a configuration file in `directory`.
 NodeConfig make_default_node(const std::filesystem::path& directory, NodeId id);
+VoterConfig make_default_voter(const std::filesystem::path& directory, std::uint32_t id);
 // The values of the other optional keys.
 ClusterConfig make_default_config(const std::filesystem::path& directory);
 
@@ -40,11 +44,37 @@ void visit_keys(ClusterConfig& config, auto& visit) {
 }
 
 void visit_keys(DiskConfig& disk, auto& visit) {
+  visit("backend", disk.backend);
   visit("address", disk.address);
   visit("metrics_address", disk.metrics_address);
   visit("image_file", disk.image_file);
   visit("size", ByteCount{disk.size}, kMinDiskSize, kMaxDiskSize);
   visit("pid_file", disk.pid_file);
+  visit("device_file", disk.device_file);
+  visit("rbd_pool", disk.rbd_pool);
+  visit("rbd_image", disk.rbd_image);
+  visit("ceph_user", disk.ceph_user);
+  visit("ceph_config_file", disk.ceph_config_file);
+  visit("ceph_keyring_file", disk.ceph_keyring_file);
+}
+
+// Returns whether `key` of the [disk] table has an effect with `backend`.
+constexpr bool is_backend_key(DiskBackend backend, std::string_view key) {
+  if (key.starts_with("rbd_") || key.starts_with("ceph_")) {
+    return backend == DiskBackend::rbd;
+  }
+  if (key == "device_file") {
+    return backend == DiskBackend::san || backend == DiskBackend::local;
+  }
+  return key == "backend" || key == "size" || backend == DiskBackend::image;
+}
+
+void visit_keys(VoterConfig& voter, auto& visit) {
+  visit("id", voter.id, 0, kVoterCount - 1);
+  visit("address", voter.address);
+  visit("metrics_address", voter.metrics_address);
+  visit("state_file", voter.state_file);
+  visit("pid_file", voter.pid_file);
 }
 
 void visit_keys(NodeConfig& node, auto& visit) {

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <concepts>
+#include <optional>
 #include <sstream>
 
 #include "base/text.hpp"
@@ -16,7 +17,9 @@ namespace {
 // The visitor of config_schema.hpp that formats one "key = value" line per key.
 struct TableFormatter {
   void operator()(std::string_view key, const auto& field, auto... /*limits*/) {
-    lines.push_back(fmt::format("{} = {}\n", key, format_value(field)));
+    if (!backend || is_backend_key(*backend, key)) {
+      lines.push_back(fmt::format("{} = {}\n", key, format_value(field)));
+    }
   }
 
   static std::string format_value(const std::string& text) {
@@ -43,6 +46,7 @@ struct TableFormatter {
   }
 
   std::filesystem::path directory;
+  std::optional<DiskBackend> backend;  // Of the [disk] table.
   std::vector<std::string> lines;
 };
 
@@ -51,7 +55,10 @@ template <typename Section>
 std::string format_section(Section section, Section defaults,
                            const std::filesystem::path& directory) {
   TableFormatter actual_lines{directory};
-  TableFormatter default_lines{directory};
+  if constexpr (std::is_same_v<Section, DiskConfig>) {
+    actual_lines.backend = section.backend;
+  }
+  TableFormatter default_lines = actual_lines;
   visit_keys(section, actual_lines);
   visit_keys(defaults, default_lines);
   std::string text;
@@ -70,6 +77,9 @@ std::string format_config(ClusterConfig config, const std::filesystem::path& dir
   visit_sections(config, [&](std::string_view name, const auto& section) {
     text += fmt::format("\n[{}]\n{}", name, format_section(section, {}, directory));
   });
+  for (const VoterConfig& voter : config.voters) {
+    text += "\n[[voter]]\n" + format_section(voter, {.id = kVoterCount}, directory);
+  }
   for (const NodeConfig& node : config.nodes) {
     text += "\n[[node]]\n" + format_section(node, {.id = kMaxNodeCount}, directory);
   }
@@ -92,6 +102,14 @@ std::vector<Setting> list_shared_settings(ClusterConfig config) {
     visit_keys(section, add_key);
   };
   visit_sections(config, add_section);
+  std::erase_if(settings, [&config](const Setting& setting) {
+    constexpr std::string_view kPrefix = "disk.";
+    return setting.key.starts_with(kPrefix) &&
+           !is_backend_key(config.disk.backend, setting.key.substr(kPrefix.size()));
+  });
+  for (VoterConfig& voter : config.voters) {
+    add_section(fmt::format("voter.{}", voter.id), voter);
+  }
   for (NodeConfig& node : config.nodes) {
     add_section(fmt::format("node.{}", node.id), node);
     settings.push_back({fmt::format("node.{}.fence_agent", node.id),

@@ -79,14 +79,30 @@ Result<ClusterConfig> make_config(const std::filesystem::path& directory,
   return config;
 }
 
+void set_voters(ClusterConfig& config, DiskBackend backend, const std::filesystem::path& directory,
+                const std::vector<Address>& addresses) {
+  config.disk.backend = backend;
+  config.disk.address = config.disk.metrics_address = {};
+  config.voters.clear();
+  for (const Address& address : addresses) {
+    config.voters.push_back(make_default_voter(directory, config.voters.size()));
+    config.voters.back().address = address;
+  }
+}
+
 Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
-                                        std::size_t node_count) {
+                                        std::size_t node_count, std::size_t voter_count) {
+  if (voter_count != 1 && voter_count != kVoterCount) {
+    return Status(StatusCode::invalid_argument,
+                  fmt::format("voter_count = {} must be 1 or {}", voter_count, kVoterCount));
+  }
   if (node_count < 1 || node_count > kMaxNodeCount) {
     return Status(StatusCode::invalid_argument,
                   fmt::format("node_count = {} must be from 1 to {}", node_count, kMaxNodeCount));
   }
   const auto sockets = std::make_shared<PortSockets>();
-  const Result<std::vector<Address>> addresses = reserve_free_ports(2 * node_count + 1, *sockets);
+  const Result<std::vector<Address>> addresses =
+      reserve_free_ports(2 * node_count + (voter_count == 1 ? 1 : 2 * voter_count), *sockets);
   if (!addresses.is_ok()) {
     return addresses.get_status();
   }
@@ -96,6 +112,15 @@ Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
     for (NodeConfig& node : config->nodes) {
       node.metrics_address = addresses->at(node_count + node.id);
     }
+    if (voter_count != 1) {
+      const std::filesystem::path absolute_directory = config->key_file.parent_path();
+      set_voters(*config, DiskBackend::local, absolute_directory,
+                 {addresses->end() - kVoterCount, addresses->end()});
+      for (VoterConfig& voter : config->voters) {
+        voter.metrics_address = addresses->at(2 * node_count + voter.id);
+      }
+      config->disk.device_file = absolute_directory / "disk.dev";
+    }
     config->port_reservation = sockets;
   }
   return config;
@@ -103,6 +128,9 @@ Result<ClusterConfig> make_local_config(const std::filesystem::path& directory,
 
 Status reserve_local_ports(ClusterConfig& config) {
   std::vector<Address> addresses{config.disk.address};
+  for (const VoterConfig& voter : config.voters) {
+    addresses.insert(addresses.end(), {voter.address, voter.metrics_address});
+  }
   for (const NodeConfig& node : config.nodes) {
     addresses.insert(addresses.end(), {node.address, node.metrics_address});
   }

@@ -127,7 +127,12 @@ std::optional<Resolution> poll_resolution(const Address& address) {
 }
 
 void start_resolutions(const ClusterConfig& config) {
-  poll_resolution(config.disk.address);
+  if (!config.has_voters()) {
+    poll_resolution(config.disk.address);
+  }
+  for (const VoterConfig& voter : config.voters) {
+    poll_resolution(voter.address);
+  }
   for (const NodeConfig& node : config.nodes) {
     poll_resolution(node.address);
   }

@@ -25,6 +25,9 @@ class DiskControlClient final : public shared_storage::Arbiter {
   void submit_request(ControlRequest request, ReplyCallback callback) override;
   // Whether a request waits because of a failed TLS handshake. Its reply takes about a second.
   bool has_key_failure() const;
+  std::string describe_delay() const override {
+    return has_key_failure() ? "the service refuses this host's key; compare the key files" : "";
+  }
 
  private:
   class Implementation;

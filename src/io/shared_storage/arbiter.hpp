@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "protocol/disk_control.hpp"
 
@@ -22,6 +23,8 @@ class Arbiter {
   // `callback` runs at most once, on any thread, and never after the destructor has returned. An
   // `unavailable` reply gives its cause in `bytes`.
   virtual void submit_request(ControlRequest request, ReplyCallback callback) = 0;
+  // Returns why requests currently get no reply, or "" if no cause is known.
+  virtual std::string describe_delay() const { return {}; }
 };
 
 }  // namespace interlock::shared_storage

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "backends/backends.hpp"
 #include "base/status_macros.hpp"
 #include "config/resolver.hpp"
 #include "membership/event_text.hpp"
@@ -18,6 +19,9 @@ constexpr int kMaxSwapCount = 100;
 // DiskControlClient abandons a connection that is silent for half the suspicion timeout. Each
 // address of the disk's host gets an equal share of `timeout` instead, if that is longer.
 ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
+  if (config.has_voters()) {
+    return config;
+  }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
   std::optional<Resolution> addresses = poll_resolution(config.disk.address);
   while (!addresses && std::chrono::steady_clock::now() < deadline) {
@@ -33,9 +37,10 @@ ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
 }  // namespace
 
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
-    : address_(format_address(config.disk.address)),
+    : arbiter_name_(config.has_voters() ? "the voters"
+                                        : "the disk at " + format_address(config.disk.address)),
       timeout_(timeout),
-      client_(extend_silence_timeout(config, timeout), positions_) {}
+      arbiter_(backends::open_arbiter(extend_silence_timeout(config, timeout), positions_)) {}
 
 Result<StoredRecord> RecordClient::read_record() try {
   const Result<ControlReply> reply = run_request({.operation = ControlOperation::read_record});
@@ -120,7 +125,7 @@ Status RecordClient::fence_member(MemberId member) {
 
 Result<ControlReply> RecordClient::run_request(ControlRequest request) {
   request.id = ++last_request_id_;
-  client_.submit_request(std::move(request), [this](ControlReply reply) {
+  arbiter_->submit_request(std::move(request), [this](ControlReply reply) {
     const std::lock_guard lock(mutex_);
     if (reply.id > newest_reply_.id) {
       newest_reply_ = std::move(reply);
@@ -130,8 +135,8 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
   std::unique_lock lock(mutex_);
   if (!reply_arrived_.wait_for(lock, timeout_,
                                [this] { return newest_reply_.id == last_request_id_; })) {
-    if (client_.has_key_failure()) {
-      return make_error("the service refuses this host's key; compare the key files");
+    if (const std::string cause = arbiter_->describe_delay(); !cause.empty()) {
+      return make_error(cause);
     }
     return make_error(
         fmt::format("timed out after {} ms", timeout_ / std::chrono::milliseconds(1)));
@@ -143,7 +148,7 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
 }
 
 Status RecordClient::make_error(std::string_view cause) const {
-  return {StatusCode::io_error, fmt::format("cannot use the disk at {}: {}", address_, cause)};
+  return {StatusCode::io_error, fmt::format("cannot use {}: {}", arbiter_name_, cause)};
 }
 
 }  // namespace interlock::admin

@@ -5,8 +5,10 @@
 #include <functional>
 #include <mutex>
 
-#include "disk/disk_client.hpp"
+#include "config/cluster_config.hpp"
+#include "disk/position_tracker.hpp"
 #include "membership/membership_record.hpp"
+#include "shared_storage/arbiter.hpp"
 
 namespace interlock::admin {
 
@@ -23,7 +25,7 @@ class RecordClient {
   Result<StoredRecord> read_record();
   // Returns each node's latest heartbeat in this run of the service.
   Result<std::vector<std::string>> read_heartbeats();
-  // Of the latest run that this client has reached, or 0.
+  // Of the latest run of the disk service that this client has reached, or 0.
   std::uint64_t get_run_id() const { return positions_->get_connected_run_id(); }
   // Applies `change` to the newest record, again after each lost race, and stores the result if
   // `change` returns true. Returns the final record.
@@ -41,7 +43,7 @@ class RecordClient {
   Result<ControlReply> run_request(ControlRequest request);
   Status make_error(std::string_view cause) const;
 
-  const std::string address_;
+  const std::string arbiter_name_;
   const Duration timeout_;
   std::uint64_t last_request_id_ = 0;
   std::uint64_t updated_revision_ = 0;
@@ -50,7 +52,7 @@ class RecordClient {
   ControlReply newest_reply_;  // Under mutex_.
   const std::shared_ptr<disk::PositionTracker> positions_ =
       std::make_shared<disk::PositionTracker>();
-  DiskControlClient client_;
+  const std::unique_ptr<shared_storage::Arbiter> arbiter_;
 };
 
 }  // namespace interlock::admin

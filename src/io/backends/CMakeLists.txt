@@ -1,0 +1,1 @@
+interlock_add_component(backends SOURCES backends.cpp LIBRARIES interlock_disk)

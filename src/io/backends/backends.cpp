@@ -1,0 +1,38 @@
+#include "backends/backends.hpp"
+
+#include <stdexcept>
+
+#include "disk/image_backend.hpp"
+
+namespace interlock::backends {
+
+std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config) {
+  switch (config.disk.backend) {
+    case DiskBackend::rbd:
+    case DiskBackend::san:
+    case DiskBackend::local:
+    case DiskBackend::image:
+      break;
+  }
+  throw std::invalid_argument("this build has no data store for the value of disk.backend");
+}
+
+std::unique_ptr<shared_storage::Arbiter> open_arbiter(
+    const ClusterConfig& config, std::shared_ptr<disk::PositionTracker> positions) {
+  if (config.has_voters()) {
+    throw std::invalid_argument("this build has no client for [[voter]] tables");
+  }
+  return std::make_unique<DiskControlClient>(config, std::move(positions));
+}
+
+std::unique_ptr<shared_storage::StorageBackend> open_storage_backend(
+    const ClusterConfig& config, std::shared_ptr<disk::PositionTracker> positions) {
+  if (!config.has_voters()) {
+    return std::make_unique<disk::ImageBackend>(config, std::move(positions));
+  }
+  auto store = open_data_store(config);
+  return std::make_unique<shared_storage::CompositeBackend>(std::move(store),
+                                                            open_arbiter(config, nullptr));
+}
+
+}  // namespace interlock::backends

@@ -1,0 +1,25 @@
+// Opens the arbiter and the storage that a configuration selects.
+#pragma once
+
+#include <memory>
+
+#include "config/cluster_config.hpp"
+#include "disk/position_tracker.hpp"
+#include "shared_storage/data_store.hpp"
+
+namespace interlock::backends {
+
+// Each function throws std::invalid_argument for a storage that no retry makes usable, and
+// otherwise std::runtime_error. Only the image back end uses `positions`.
+
+// Requires config.has_voters().
+std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config);
+
+// Needs no access to the data.
+std::unique_ptr<shared_storage::Arbiter> open_arbiter(
+    const ClusterConfig& config, std::shared_ptr<disk::PositionTracker> positions);
+
+std::unique_ptr<shared_storage::StorageBackend> open_storage_backend(
+    const ClusterConfig& config, std::shared_ptr<disk::PositionTracker> positions);
+
+}  // namespace interlock::backends
