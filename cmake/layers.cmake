@@ -35,7 +35,8 @@ declare_component(transport config posix protocol)
 declare_component(metrics posix)
 declare_component(shared_storage protocol)
 declare_component(disk config metrics persistent posix protocol shared_storage transport)
-declare_component(backends config disk shared_storage)
+declare_component(device config persistent posix protocol shared_storage)
+declare_component(backends config device disk shared_storage)
 declare_component(admin backends config deadlock disk engine lock membership metrics posix protocol
                   recovery shared_storage transport)
 

@@ -7,7 +7,7 @@ interlock_add_test(disk_client LIBRARIES interlock_disk interlock_cluster
                    SOURCES control_client_test.cpp data_client_test.cpp log_area_test.cpp)
 add_dependencies(disk_client_test interlock_unfenced)
 
-interlock_add_test(storage_conformance LIBRARIES interlock_disk interlock_cluster
+interlock_add_test(storage_conformance LIBRARIES interlock_backends interlock_cluster
                    SOURCES conformance_checks.cpp conformance_test.cpp)
 add_dependencies(storage_conformance_test interlock_unfenced)
 

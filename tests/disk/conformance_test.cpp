@@ -1,6 +1,7 @@
 // Runs the conformance suites on every back end, and proves that each check can fail.
 #include <gtest/gtest-spi.h>
 
+#include "backends/backends.hpp"
 #include "disk/image_backend.hpp"
 #include "testing/memory_backend.hpp"
 #include "testing/service_fixture.hpp"
@@ -8,7 +9,7 @@
 namespace interlock::shared_storage {
 namespace {
 
-class ImageDeployment final : public Deployment {
+class ImageDeployment : public Deployment {
  public:
   explicit ImageDeployment(std::filesystem::path program = get_interlock_program())
       : program_(std::move(program)), config_(*prepare_local_cluster(directory_.get_path(), 2)) {
@@ -34,11 +35,28 @@ class ImageDeployment final : public Deployment {
 
   std::uint64_t get_data_size() const override { return config_.disk.size; }
 
- private:
+ protected:
   const std::filesystem::path program_;
   posix::TemporaryDirectory directory_;
   ClusterConfig config_;
   std::optional<ChildProcess> service_;
+};
+
+class LocalDeployment final : public ImageDeployment {
+ public:
+  LocalDeployment() {
+    store_config_.disk.backend = DiskBackend::local;
+    store_config_.disk.device_file = directory_.get_path() / "disk.dev";
+    EXPECT_TRUE(backends::format_data_store(store_config_).is_ok());
+  }
+
+  std::unique_ptr<StorageBackend> connect_node() override {
+    return std::make_unique<CompositeBackend>(backends::open_data_store(store_config_),
+                                              std::make_unique<DiskControlClient>(config_));
+  }
+
+ private:
+  ClusterConfig store_config_ = config_;
 };
 
 bool is_violated(std::string_view check_name, Deployment& deployment) {
@@ -56,6 +74,11 @@ class ConformanceTest : public testing::TestWithParam<std::size_t> {};
 
 TEST_P(ConformanceTest, PassesOnImageFile) {
   ImageDeployment deployment;
+  get_conformance_checks()[GetParam()].run_check(deployment);
+}
+
+TEST_P(ConformanceTest, PassesOnLocalFile) {
+  LocalDeployment deployment;
   get_conformance_checks()[GetParam()].run_check(deployment);
 }
 

@@ -88,6 +88,9 @@ void IoDriver::send_output(MonotonicTime now) {
   transport_->send_delayed_messages(posix::read_boot_clock());
   outbox.set_sent_packet_count(transport_->get_sent_packet_count());
   for (ControlRequest& request : engine_.get_control_requests()) {
+    if (config_.disk.backend == DiskBackend::san) {
+      close_log_before_leave(request);
+    }
     // A lease states that the node can use the disk. Small heartbeats may pass where data does not.
     if (request.operation != ControlOperation::write_heartbeat || !is_device_stalled()) {
       shared_storage::submit_control_request(
@@ -96,7 +99,7 @@ void IoDriver::send_output(MonotonicTime now) {
     }
   }
   engine_.get_control_requests().clear();
-  if (!engine_.get_log_requests().empty()) [[unlikely]] {
+  if (!engine_.get_log_requests().empty() && !is_log_closed_) [[unlikely]] {
     send_log_requests();
   }
   for (const AgentRequest& request : engine_.take_agent_requests()) {
@@ -110,7 +113,7 @@ void IoDriver::send_log_requests() {
       return;
     }
     tasks_.post_task([this, reply = std::move(reply)]() mutable {
-      if (get_node_state(engine_) == NodeState::member) {
+      if (get_node_state(engine_) == NodeState::member && !is_log_closed_) {
         report_log_failure(reply);
         engine_.receive_log_reply(std::move(reply));
       }
@@ -140,6 +143,18 @@ void IoDriver::open_log_device() {
   if (!log_device_) {
     log_device_ =
         storage_->open_device(shared_storage::Area::log, engine_.get_membership().get_self());
+  }
+}
+
+// No fence agent follows a leave, so nothing else would stop a keeper's last write to a SAN. This
+// waits for that write. If it hangs, the node is evicted instead.
+void IoDriver::close_log_before_leave(const ControlRequest& request) {
+  const MemberId self = engine_.get_membership().get_self();
+  if (request.operation == ControlOperation::swap_record && self != MemberId::none &&
+      engine_.get_membership().get_state() == MemberState::leaving &&
+      decode_record(request.bytes).find_member(get_node(self)) == nullptr) {
+    is_log_closed_ = true;
+    log_device_.reset();
   }
 }
 

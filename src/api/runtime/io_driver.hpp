@@ -75,6 +75,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   void send_log_requests();
   void report_log_failure(const LogReply& reply);
   void open_log_device();
+  void close_log_before_leave(const ControlRequest& request);
   void post_agent_result(AgentResult result);
   void handle_partial_input(MemberId sender) override;
   void handle_connection_refused(MemberId peer) override;
@@ -93,6 +94,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<shared_storage::StorageBackend> storage_;
   std::unique_ptr<shared_storage::DataDevice> log_device_;  // Exists while data_device_ does.
+  bool is_log_closed_ = false;
   MonotonicTime next_log_failure_report_time_;
   std::unique_ptr<shared_storage::DataDevice> data_device_;
   fencing::AgentRunner agents_;

@@ -124,10 +124,10 @@ void Keeper::install_view(const View& previous_view) {
 }
 
 // The record may list an earlier keeper only as a newer departure of its node, whose fence covers
-// it. The log needs no fence agent, since only the shared storage holds it.
+// it.
 bool Keeper::can_load_log() const {
   return !store_ && std::ranges::all_of(context_.view.departures, [this](const auto& departure) {
-    return membership_.get_storage_fence(departure.member).is_durable;
+    return membership_.is_excluded_from_log(departure.member);
   });
 }
 

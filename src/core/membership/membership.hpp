@@ -164,6 +164,11 @@ class MembershipAgent {
   // The automatic demotions of any member that this incarnation has seen.
   std::uint64_t get_demotion_count() const { return demotion_count_; }
   // The newest record. Its events may lag by one renewal_interval.
+  // Whether no write of the departed `member` can follow this node's later access to the lock log.
+  bool is_excluded_from_log(MemberId member) const {
+    return get_storage_fence(member).is_durable &&
+           !(config_.is_log_fenced_by_agents && awaits_host_fence(get_record(), member));
+  }
   const MembershipRecord& get_record() const { return replica_.get_record(); }
   // One entry for each member of the view, this one included, in node order.
   std::vector<MemberHealth> get_member_health(MonotonicTime now) const;

@@ -71,6 +71,8 @@ struct MembershipConfig {
   std::uint64_t minimum_revision = 0;
   // By node; zero for one without a fence agent.
   std::array<Duration, kMaxNodeCount> fence_agent_timeouts{};
+  // Only a node's fence agent ends its writes to the lock log, as on a SAN.
+  bool is_log_fenced_by_agents = false;
 
   bool has_fence_agent(NodeId id) const { return fence_agent_timeouts[id] != Duration::zero(); }
 };

@@ -1,1 +1,1 @@
-interlock_add_component(backends SOURCES backends.cpp LIBRARIES interlock_disk)
+interlock_add_component(backends SOURCES backends.cpp LIBRARIES interlock_device interlock_disk)

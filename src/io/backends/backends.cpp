@@ -2,15 +2,32 @@
 
 #include <stdexcept>
 
+#include "device/device_file.hpp"
+#include "device/device_store.hpp"
 #include "disk/image_backend.hpp"
 
 namespace interlock::backends {
 
-std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config) {
+Status format_data_store(const ClusterConfig& config) {
   switch (config.disk.backend) {
-    case DiskBackend::rbd:
     case DiskBackend::san:
     case DiskBackend::local:
+      return device::format_device_file(config);
+    case DiskBackend::rbd:
+      return {StatusCode::invalid_argument, "this build has no data store for disk.backend = rbd"};
+    case DiskBackend::image:
+      break;
+  }
+  return {StatusCode::invalid_argument,
+          "`interlock disk` formats an image file at its first start"};
+}
+
+std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config) {
+  switch (config.disk.backend) {
+    case DiskBackend::san:
+    case DiskBackend::local:
+      return device::open_device_store(config);
+    case DiskBackend::rbd:
     case DiskBackend::image:
       break;
   }

@@ -9,7 +9,10 @@
 
 namespace interlock::backends {
 
-// Each function throws std::invalid_argument for a storage that no retry makes usable, and
+// Creates the empty areas of a cluster with voters. Never overwrites existing data.
+Status format_data_store(const ClusterConfig& config);
+
+// Each of these throws std::invalid_argument for a storage that no retry makes usable, and
 // otherwise std::runtime_error. Only the image back end uses `positions`.
 
 // Requires config.has_voters().

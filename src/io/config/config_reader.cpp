@@ -256,6 +256,9 @@ ClusterConfig read_config(const toml::table& root, const std::filesystem::path& 
   if (const toml::table* disk = root["disk"].as_table()) {
     verify_backend_keys(*disk, config.disk.backend);
   }
+  if (config.disk.backend == DiskBackend::san) {
+    config.disk.size = 0;  // The application has its own storage, so there is no data area.
+  }
   if (config.disk.backend == DiskBackend::image && !config.has_voters() &&
       config.disk.address.port == 0) {
     throw ConfigError("the required key disk.address is missing");

@@ -66,7 +66,10 @@ constexpr bool is_backend_key(DiskBackend backend, std::string_view key) {
   if (key == "device_file") {
     return backend == DiskBackend::san || backend == DiskBackend::local;
   }
-  return key == "backend" || key == "size" || backend == DiskBackend::image;
+  if (key == "size") {
+    return backend != DiskBackend::san;
+  }
+  return key == "backend" || backend == DiskBackend::image;
 }
 
 void visit_keys(VoterConfig& voter, auto& visit) {

@@ -15,7 +15,7 @@ namespace {
 
 // EINVAL is taken by kMismatchError.
 constexpr int kMalformedRequestError = EIO;
-constexpr std::array<char, 12> kOwnerSignature = {"INTERLOCKDB"};
+using shared_storage::kOwnerSignature;
 
 // The other error numbers of NBD have a meaning in the protocol. nbdkit would send the EROFS of a
 // failed file system as EPERM, and the client would take it for its fence.

@@ -1,6 +1,7 @@
 // One incarnation's access to a block range of the shared storage.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <interlock/types.hpp>
@@ -20,6 +21,9 @@ enum class Area : std::uint8_t {
 
 // Only the written parts take space.
 inline constexpr std::uint64_t kLogAreaSize = LogLayout{}.get_area_size();
+
+// While the data area starts with this, a write to it needs kDiskOwnerFlag in its offset.
+inline constexpr std::array<char, 12> kOwnerSignature = {"INTERLOCKDB"};
 
 // Thread-safe, and never blocks the caller. Operations wait through an outage of the storage, and
 // never behind those of another area. Those that are outstanding together run in any order. An

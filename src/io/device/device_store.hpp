@@ -1,0 +1,13 @@
+// The data store of DiskBackend::san and DiskBackend::local.
+#pragma once
+
+#include "config/cluster_config.hpp"
+#include "shared_storage/data_store.hpp"
+
+namespace interlock::device {
+
+// Throws std::invalid_argument for a file that no retry makes usable, and otherwise
+// std::runtime_error.
+std::unique_ptr<shared_storage::DataStore> open_device_store(const ClusterConfig& config);
+
+}  // namespace interlock::device

@@ -1,0 +1,226 @@
+#include "device/file_device.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "base/retry_cause.hpp"
+#include "posix/files.hpp"
+#include "posix/signals.hpp"
+#include "protocol/validation.hpp"
+
+namespace interlock::device {
+namespace {
+
+// Its message is short enough to need no allocation.
+Status make_fenced_status() { return {StatusCode::fenced, "fenced"}; }
+
+}  // namespace
+
+FileDevice::FileDevice(const ClusterConfig& config, posix::FileDescriptor file,
+                       const LocalFence* fence, shared_storage::Area area, MemberId member)
+    : path_(config.disk.device_file),
+      file_(std::move(file)),
+      fence_(fence),
+      member_(member),
+      is_log_(area == shared_storage::Area::log),
+      area_size_(is_log_ ? shared_storage::kLogAreaSize : config.disk.size) {
+  const auto start_thread = [this](void (FileDevice::*run_stage)()) {
+    return posix::start_thread_without_signals([this, run_stage] {
+      pthread_setname_np(pthread_self(), "interlock-disk");
+      (this->*run_stage)();
+    });
+  };
+  try {
+    transfers_.thread = start_thread(&FileDevice::run_transfers);
+    flushes_.thread = start_thread(&FileDevice::run_flushes);
+  } catch (...) {
+    stop_threads();
+    throw;
+  }
+}
+
+FileDevice::~FileDevice() {
+  stop_threads();
+  for (const Stage* stage : {&flushes_, &transfers_}) {
+    for (const Operation& operation : stage->operations) {
+      operation.callback(make_fenced_status());
+    }
+  }
+}
+
+void FileDevice::stop_threads() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  for (Stage* stage : {&transfers_, &flushes_}) {
+    stage->operation_arrived.notify_one();
+    if (stage->thread.joinable()) {
+      stage->thread.join();
+    }
+  }
+}
+
+Status FileDevice::read(std::uint64_t offset, std::span<std::byte> buffer,
+                        CompletionCallback callback) {
+  return submit_operation(
+      {.offset = offset, .read_buffer = buffer, .callback = std::move(callback)},
+      /*changes_area=*/false);
+}
+
+Status FileDevice::write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
+                         CompletionCallback callback) {
+  return submit_operation({.offset = is_log_ ? offset : offset & ~kDiskOwnerFlag,
+                           .written_bytes = bytes,
+                           .needs_flush = is_durable,
+                           .is_from_owner = is_log_ || (offset & kDiskOwnerFlag) != 0,
+                           .callback = std::move(callback)},
+                          /*changes_area=*/true);
+}
+
+Status FileDevice::flush(CompletionCallback callback) {
+  return submit_operation({.needs_flush = true, .callback = std::move(callback)},
+                          /*changes_area=*/true);
+}
+
+Duration FileDevice::get_oldest_operation_age() const {
+  const std::lock_guard lock(mutex_);
+  const Stage& stage = flushes_.operations.empty() ? transfers_ : flushes_;
+  return stage.operations.empty()
+             ? Duration::zero()
+             : std::chrono::steady_clock::now() - stage.operations.front().start_time;
+}
+
+Status FileDevice::submit_operation(Operation operation, bool changes_area) {
+  const std::uint64_t size = operation.read_buffer.size() + operation.written_bytes.size();
+  if (operation.offset > area_size_ || size > area_size_ - operation.offset) {
+    return {StatusCode::invalid_argument,
+            fmt::format("{} bytes at offset {} are outside the disk, which has {} bytes", size,
+                        operation.offset, area_size_)};
+  }
+  if (fence_ == nullptr && (operation.offset | size) % kLogBlockSize != 0) {
+    return {StatusCode::invalid_argument,
+            fmt::format("offset = {} and size = {} must be multiples of {}", operation.offset, size,
+                        kLogBlockSize)};
+  }
+  if (changes_area && get_incarnation_number(member_) == 0) {
+    return {StatusCode::invalid_argument, "an observer can only read the disk"};
+  }
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) {  // Only a callback can submit during the destructor.
+    return make_fenced_status();
+  }
+  if (transfers_.operations.size() + flushes_.operations.size() >= kMaxOperationCount) {
+    return {RetryCause::limit,
+            fmt::format("{} disk operations are outstanding", kMaxOperationCount)};
+  }
+  operation.start_time = std::chrono::steady_clock::now();
+  transfers_.operations.push_back(std::move(operation));
+  transfers_.operation_arrived.notify_one();
+  return {};
+}
+
+void FileDevice::run_transfers() {
+  std::list<Operation>& operations = transfers_.operations;
+  std::unique_lock lock(mutex_);
+  while (true) {
+    transfers_.operation_arrived.wait(lock, [&] { return is_stopping_ || !operations.empty(); });
+    if (is_stopping_) {
+      return;
+    }
+    const Operation& operation = operations.front();
+    lock.unlock();
+    const Status status = transfer_with_fence(operation);
+    lock.lock();
+    if (status.is_ok() && operation.needs_flush) {
+      flushes_.operations.splice(flushes_.operations.end(), operations, operations.begin());
+      flushes_.operation_arrived.notify_one();
+      continue;
+    }
+    const CompletionCallback callback = std::move(operations.front().callback);
+    operations.pop_front();
+    lock.unlock();
+    callback(status);
+    lock.lock();
+  }
+}
+
+void FileDevice::run_flushes() {
+  std::list<Operation>& operations = flushes_.operations;
+  Status status;  // Linux reports a lost write once, and then marks its page clean.
+  std::unique_lock lock(mutex_);
+  while (true) {
+    flushes_.operation_arrived.wait(lock, [&] { return is_stopping_ || !operations.empty(); });
+    if (is_stopping_) {
+      return;
+    }
+    const auto last = std::prev(operations.end());
+    lock.unlock();
+    if (status.is_ok() && ::fdatasync(file_.get()) != 0) {
+      status = posix::make_file_error("flush", path_);
+    }
+    std::list<Operation> flushed;
+    lock.lock();
+    flushed.splice(flushed.end(), operations, operations.begin(), std::next(last));
+    lock.unlock();
+    for (const Operation& operation : flushed) {
+      operation.callback(status);
+    }
+    if (fence_ == nullptr) {
+      status = {};  // With O_DIRECT and only durable writes, no other write was at stake.
+    }
+    lock.lock();
+  }
+}
+
+Status FileDevice::transfer_with_fence(const Operation& operation) const {
+  const bool is_write = !operation.written_bytes.empty();
+  if (is_write && !operation.is_from_owner && has_owner_signature()) {
+    return make_owned_disk_error();
+  }
+  const bool needs_lock = is_write && fence_ != nullptr;
+  int error = needs_lock ? LocalFence::set_writer_lock(file_.get(), member_, true) : 0;
+  const bool is_fenced = fence_ != nullptr && fence_->is_fenced(member_);
+  if (error == 0 && !is_fenced) {
+    error = transfer_bytes(operation);
+  }
+  if (needs_lock) {
+    LocalFence::set_writer_lock(file_.get(), member_, false);
+  }
+  if (is_fenced) {
+    return make_fenced_status();
+  }
+  return error == 0 ? Status() : posix::make_file_error(is_write ? "write" : "read", path_, error);
+}
+
+int FileDevice::transfer_bytes(const Operation& operation) const {
+  const std::uint64_t offset = (is_log_ ? kLogAreaOffset : kDataAreaOffset) + operation.offset;
+  const std::span buffer(reinterpret_cast<char*>(operation.read_buffer.data()),
+                         operation.read_buffer.size());
+  const std::string_view bytes(reinterpret_cast<const char*>(operation.written_bytes.data()),
+                               operation.written_bytes.size());
+  if (fence_ != nullptr) {
+    return bytes.empty() ? posix::read_range(file_.get(), offset, buffer)
+                         : posix::write_range(file_.get(), offset, bytes);
+  }
+  std::vector<AlignedBlock> blocks((buffer.size() + bytes.size()) / kLogBlockSize);
+  char* aligned = reinterpret_cast<char*>(blocks.data());
+  if (!bytes.empty()) {
+    std::ranges::copy(bytes, aligned);
+    return posix::write_range(file_.get(), offset, {aligned, bytes.size()});
+  }
+  const int error = posix::read_range(file_.get(), offset, {aligned, buffer.size()});
+  std::copy_n(aligned, buffer.size(), buffer.begin());
+  return error;
+}
+
+bool FileDevice::has_owner_signature() const {
+  auto signature = shared_storage::kOwnerSignature;
+  return posix::read_range(file_.get(), kDataAreaOffset, signature) == 0 &&
+         signature == shared_storage::kOwnerSignature;
+}
+
+}  // namespace interlock::device
