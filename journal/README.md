@@ -159,6 +159,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Session models in the benchmark](session-models.md) | In force |
 | [From 8 to 64 nodes](cluster-size.md) | Record |
 | [The `national` workload, and a longer round trip](national-workload.md) | Record |
+| [The steady state of `national`](national-steady-state.md) | Record |
+| [Slow runs without a fault](slow-runs-without-fault.md) | Record |
 | [Measurements of commit abe284a](measurements-abe284a.md) | Record |
 | [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |
 | [Measurements of version 0.2.0](measurements-0.2.0.md) | Record |

@@ -80,3 +80,16 @@ At e562011, `call_benchmark --benchmark_filter='features|delegated'` gave 41,000
 on eight. `delegated` alone gave 3.9 and 34 million, in one run on another host. There, the preceding case with 100,000 orphans got the
 requester demoted for 2.3 s, and a demoted node gets no delegation. That is the probable cause, but the low rate itself was not
 reproduced: the promotion came first.
+
+## Slots of an event loop
+
+A session had 64 slots, which suit a thread with one transaction. [`national`](national-steady-state.md) runs hundreds on one thread, so most of its delegated
+requests went through the engine.
+
+| Option | Verdict |
+|---|---|
+| 1,024 slots, in blocks of 128 KiB | Built as a trial: the median request fell from 25–37 µs to 3.5. It halves the documented number of threads under `RLIMIT_FSIZE`. |
+| A second block for the slots of a busy session | Not built. The engine would have to map and activate it. |
+| 384 slots of 48 bytes, with a submission ring of 41 KiB instead of 52 | Chosen. One thread writes all slots, so they need no cache line each. |
+
+The search was first-fit, which is linear in the held locks. It is now next-fit over the slots in use, for at most 48 steps, and then adds a slot.

@@ -59,4 +59,4 @@ The engine of 10b1764, 8 nodes on 32 vCPUs, three runs:
 | Aborted transactions | 268,000 to 320,000 |
 | Violations | 0 |
 
-So the host is saturated before the crash. The cause has not been profiled.
+So the host is saturated before the crash. [A later entry](national-steady-state.md) has the causes.
