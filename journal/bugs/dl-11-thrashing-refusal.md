@@ -90,4 +90,4 @@ which the old rule met in five of eight seeds.
 | It needs four times as many chained transactions | 13, 16, 199, 99, 0 |
 
 None removes the tail, so none was kept. The first three seconds have 530 to 720 refusals in all. The test now permits 1,000 there instead of 8,016, and 16 in the next ten
-seconds, which it did not check. The limit of 16 in the third second stays in the test, as the expected failure of DL-17. The commit rate must be back as early as before.
+seconds, which it did not check. The limit of 16 in the third second became an expected failure, until [DL-17](dl-17-refusal-tail.md) was fixed.

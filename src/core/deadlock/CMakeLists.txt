@@ -3,7 +3,7 @@ interlock_add_component(deadlock
           cycle_search.cpp exact_selector.cpp
           deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
           round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
-          wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
+          wait_chain_lengths.cpp wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
   LIBRARIES interlock_base)
 
 if(INTERLOCK_BUILD_TESTS)

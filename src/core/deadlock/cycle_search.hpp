@@ -45,6 +45,8 @@ class CycleSearch {
   // Returns, in ascending order, the vertices that lie on every cycle of the strongly connected
   // `scope`. `cycle` is a result of find_first_cycle(scope).
   VertexList find_common_vertices(const VertexList& scope, const VertexList& cycle);
+  // Returns the usable vertices of `scope` in topological order, which needs them to be acyclic.
+  VertexList sort_topologically(const VertexList& scope);
 
   void set_removed(Vertex request, bool is_removed) { states_[request].is_removed = is_removed; }
   bool is_removed(Vertex vertex) const { return states_[vertex].is_removed; }
@@ -87,8 +89,6 @@ class CycleSearch {
   void leave_vertex(std::uint32_t& component_count);
   template <typename Visitor>
   void visit_targets(Vertex vertex, Visitor&& visit) const;
-  // Returns the usable vertices of `scope` in topological order, which needs them to be acyclic.
-  VertexList sort_topologically(const VertexList& scope);
   Cycle trace_cycle(Vertex start, Vertex last) const;
 
   const WaitForGraph& graph_;

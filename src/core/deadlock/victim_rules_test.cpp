@@ -48,6 +48,34 @@ TEST(VictimRulesTest, PrefersLowestCostToFewestLocks) {
               ElementsAre(2));
 }
 
+// Transaction 1 holds a hot row, and closes a cycle with transaction 2 behind `waiter_count`
+// others. If transaction 2 is the victim, the two queues drain one after the other.
+Scenario make_cycle_between_queues(std::uint64_t waiter_count, int extra_lock_count = 0) {
+  Scenario scenario{make_hold(1, "hot"), make_hold(2, "warm"), make_wait(2, "hot")};
+  for (std::uint64_t index = 0; index < waiter_count; ++index) {
+    for (const std::uint64_t transaction : {10 + 2 * index, 11 + 2 * index}) {
+      scenario.push_back(make_wait(transaction, transaction % 2 == 0 ? "hot" : "warm"));
+    }
+  }
+  for (int index = 0; index < extra_lock_count; ++index) {
+    scenario.push_back(make_hold(1, std::to_string(index)));
+  }
+  // A round omits the end of a queue if it blocks nobody, so transaction 3 blocks another.
+  return concatenate_scenarios(std::move(scenario), {make_hold(3, "cold"), make_wait(4, "cold"),
+                                                     make_wait(3, "hot"), make_wait(1, "warm")});
+}
+
+TEST(VictimRulesTest, PrefersMuchShorterChainToFewestLocks) {
+  EXPECT_THAT(resolve_scenario(make_cycle_between_queues(40, 10)), ElementsAre(1));
+  EXPECT_THAT(resolve_scenario(make_cycle_between_queues(20, 10)), ElementsAre(2));
+}
+
+TEST(VictimRulesTest, PrefersLowestCostAndSmallTransactionToShorterChain) {
+  EXPECT_THAT(resolve_scenario(set_victim_cost(make_cycle_between_queues(40), 1, 7)),
+              ElementsAre(2));
+  EXPECT_THAT(resolve_scenario(make_cycle_between_queues(40, 64)), ElementsAre(2));
+}
+
 TEST(VictimRulesTest, PrefersLowestCostToLaterConverter) {
   EXPECT_THAT(resolve_scenario(set_victim_cost(make_converter_group(1, 2), 2, 7)), ElementsAre(1));
 }

@@ -14,6 +14,11 @@ namespace {
 
 // The vertices that trace_some_cycles() may visit, after the first cycle.
 constexpr std::uint64_t kMaxTraceStepCount = 1'000'000;
+// A victim must shorten the longest chain by this many requests to replace the usual one.
+constexpr std::uint32_t kMinChainReduction = 32;
+// A transaction with this many locks has too much work to lose for a shorter chain.
+constexpr std::uint32_t kMinLargeLockCount = 64;
+constexpr std::size_t kMaxChainCandidateCount = 32;
 
 bool is_cheaper(const TransactionEntry& left, const TransactionEntry& right) {
   // The last two elements are exchanged between the tuples, so the higher value is cheaper.
@@ -85,18 +90,46 @@ VertexList VictimSelector::rank_requests(const VertexList& cycle) const {
 bool VictimSelector::select_common_request(const VertexList& component) {
   const VertexList first_cycle = search_.find_first_cycle(component);
   const VertexList common_vertices = search_.find_common_vertices(component, first_cycle);
-  for (const Vertex request : rank_requests(first_cycle)) {
-    if (std::ranges::binary_search(common_vertices, request)) {
-      Cycle cycle = find_victim_cycle(request);
-      if (cycle.empty()) {
-        return false;
+  VertexList candidates = rank_requests(first_cycle);
+  std::erase_if(candidates, [&](Vertex request) {
+    return !std::ranges::binary_search(common_vertices, request);
+  });
+  Cycle cycle = candidates.empty()
+                    ? Cycle()
+                    : find_victim_cycle(select_shortest_chain(component, candidates));
+  if (cycle.empty()) {
+    return false;
+  }
+  search_.set_removed(cycle.front(), true);
+  cycles_.push_back(std::move(cycle));
+  return true;
+}
+
+// Returns the first of `candidates`, unless another leaves a much shorter chain of waits. Otherwise
+// the holder of a hot row would stay at the end of a long queue, and its own queue with it.
+Vertex VictimSelector::select_shortest_chain(const VertexList& component,
+                                             std::span<const Vertex> candidates) {
+  Vertex victim = candidates.front();
+  if (graph_.get_lock(victim).held_mode ||
+      chain_lengths_.compute_max_length(component) < kMinChainReduction) {
+    return victim;
+  }
+  std::uint32_t max_length = chain_lengths_.compute_remaining_length(search_, component, victim);
+  max_length -= std::min(max_length, kMinChainReduction);
+  for (const Vertex request :
+       candidates.first(std::min(candidates.size(), kMaxChainCandidateCount)).subspan(1)) {
+    const TransactionEntry& transaction = graph_.get_transaction(request);
+    if (transaction.victim_cost == graph_.get_transaction(victim).victim_cost &&
+        transaction.lock_count < kMinLargeLockCount) {
+      if (const std::uint32_t length =
+              chain_lengths_.compute_remaining_length(search_, component, request);
+          length <= max_length) {
+        max_length = length;
+        victim = request;
       }
-      search_.set_removed(request, true);
-      cycles_.push_back(std::move(cycle));
-      return true;
     }
   }
-  return false;
+  return victim;
 }
 
 // Returns a cycle through `victim` that has no cheaper request and needs no other victim, or an

@@ -7,12 +7,13 @@
 // A strongly connected component loses one request if one lies on all its cycles.
 // Other components are left to BulkSelector. Both prefer the lowest victim cost, then
 // the later of two converters on one resource, the fewest locks, and the latest first request.
+// Among requests on all cycles, a much shorter remaining chain of waits precedes the last two.
 // select_one_victim_per_cycle() then corrects the victims of small components.
 #pragma once
 
 #include <vector>
 
-#include "deadlock/cycle_search.hpp"
+#include "deadlock/wait_chain_lengths.hpp"
 
 namespace interlock::deadlock {
 
@@ -35,6 +36,7 @@ class VictimSelector {
  private:
   VertexList rank_requests(const VertexList& cycle) const;
   bool select_common_request(const VertexList& component);
+  Vertex select_shortest_chain(const VertexList& component, std::span<const Vertex> candidates);
   Cycle find_victim_cycle(Vertex victim);
   VertexList list_later_converters(const VertexList& component) const;
   bool has_steps_left() const { return search_.get_step_count() < last_step_; }
@@ -47,6 +49,7 @@ class VictimSelector {
 
   const WaitForGraph& graph_;
   CycleSearch& search_;
+  WaitChainLengths chain_lengths_{graph_};
   std::uint64_t last_step_ = UINT64_MAX;  // Of trace_some_cycles().
   std::uint64_t bulk_step_count_ = 0;
   std::vector<Cycle> cycles_;

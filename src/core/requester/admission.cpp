@@ -46,6 +46,9 @@ void Admission::record_notice(deadlock::ThrashingNotice notice) {
     ++context_.statistics.thrashing_period_count;
     poll_time_ = now;
     running_limit_ = kMinRunningLimit;
+    // The notices show that many transactions have been chained since the first.
+    congestion_start_time_ = first_notice_time_;
+    congestion_end_time_ = now + kCongestionTime;
   }
   period_end_time_ = now + kPeriodLength;
 }

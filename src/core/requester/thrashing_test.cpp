@@ -1,6 +1,4 @@
 // Lock thrashing on real engines: sessions lock three rows in random order.
-#include <gtest/gtest-spi.h>
-
 #include "requester/testing/session_application.hpp"
 
 namespace interlock::simulator {
@@ -169,9 +167,7 @@ TEST_F(ThrashingRecoveryTest, RecoversWithZipfRowsAndDoesNotRelapse) {
   const int early_retryable_count = rows_.retryable_count;
   EXPECT_GT(application_.measure_commit_rate(rows_, 0s), 0.9 * kOfferedRate);
   const int retryable_count = rows_.retryable_count;
-  // The expected failure of DL-17: the queue of the hottest row is still draining.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(retryable_count - early_retryable_count, 0.001 * kOfferedRate),
-                          "retryable_count");
+  EXPECT_LE(retryable_count - early_retryable_count, 0.001 * kOfferedRate);
   EXPECT_LE(retryable_count, kSessionCount / 8);
   for (int second = 3; second < 13; ++second) {
     EXPECT_GT(application_.measure_commit_rate(rows_, 0s), 0.9 * kOfferedRate);
