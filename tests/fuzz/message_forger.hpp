@@ -34,7 +34,7 @@ class MessageForger {
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
       FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
       DroppedMessage, PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
-      WitnessAcknowledgementMessage, WitnessCompleteMessage, BlockingLocksRestoredMessage,
+      WitnessAcknowledgementMessage, WitnessCompleteMessage, WitnessResetMessage,
       RestoreDemandMessage, RestoreDemandDoneMessage, GuardDemandMessage, GuardDemandDoneMessage,
       StallNoticeMessage, DepartedRecordMessage, DepartedRecordsCompleteMessage, RetainedLockQuery,
       RetainedLockReport, RetainedLockConflict, LockChangeRequest, ClaimRequest, KeeperQuery,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/sparse_scan.hpp"
+
 namespace interlock {
 namespace {
 
@@ -39,8 +41,13 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
 }
 
 Coverage Directory::get_coverage(const Entry& entry) const {
-  const auto master = coverages_.find(entry.master_id);
-  const Coverage coverage = master != coverages_.end() ? master->second : Coverage();
+  const auto master = former_masters_.find(entry.master_id);
+  if (master == former_masters_.end() ||
+      std::ranges::binary_search(master->second.incomplete_shards,
+                                 get_shard(HashedName(entry.name.get_view())))) {
+    return {};
+  }
+  const Coverage coverage = master->second.coverage;
   return entry.is_assigned ? coverage.copy_without_master() : coverage;
 }
 
@@ -66,8 +73,10 @@ std::vector<ShardId> Directory::install_view(const View& previous_view,
   if (context_.get_changed_masters(previous_view) != 0) {
     reassign_shards(previous_view, masters);
     visit_nodes(masters.nodes, [&](NodeId node) {
-      coverages_.emplace(make_member_id(node, previous_view.role_epochs[node]),
-                         make_coverage(previous_view, masters, node, std::nullopt));
+      former_masters_.emplace(
+          make_member_id(node, previous_view.role_epochs[node]),
+          FormerMaster{make_coverage(previous_view, masters, node, std::nullopt),
+                       masters.incomplete_shards.at(node)});
     });
     may_have_orphaned_entries_ = true;
     is_registration_finished_ = false;
@@ -100,9 +109,10 @@ void Directory::reassign_shards(const View& previous_view, const WitnessedMaster
       shard.state = ShardState::foreign;
     } else if (shard.state == ShardState::foreign || shard.state == ShardState::registering) {
       const NodeId previous_owner = previous_map.get_owner(id);
-      const bool is_witnessed = is_only_loss &&
-                                (masters.nodes & get_node_bit(previous_owner)) != 0 &&
-                                previous_map.find_successor(id, previous_owner) == local_node;
+      const bool is_witnessed =
+          is_only_loss && (masters.nodes & get_node_bit(previous_owner)) != 0 &&
+          previous_map.find_successor(id, previous_owner) == local_node &&
+          !std::ranges::binary_search(masters.incomplete_shards.at(previous_owner), id);
       shard = {
           ShardState::registering, context_.view.epoch,
           is_witnessed ? make_coverage(previous_view, masters, previous_owner, id) : Coverage()};
@@ -130,7 +140,7 @@ void Directory::resume_lookups(const std::function<bool(Coverage)>& is_restored)
   }
   if (is_registration_finished_ && is_restored({})) {
     may_have_orphaned_entries_ = false;
-    coverages_.clear();
+    former_masters_.clear();
     sweep_cursor_ = 0;
   }
 }
@@ -150,6 +160,17 @@ void Directory::visit_orphaned_entries(
     if (const Entry& entry = entries_[index]; !context_.is_serving(entry.master_id)) {
       visit(HashedName(entry.name.get_view()), get_coverage(entry));
     }
+  });
+}
+
+ScanCursor Directory::scan_orphaned_entries(
+    std::uint32_t cursor, const std::function<void(const HashedName&)>& visit) const {
+  return run_sparse_scan(entries_.get_records(), cursor, context_.slice_size, [&](PoolIndex index) {
+    const bool is_orphaned = !context_.is_serving(entries_[index].master_id);
+    if (is_orphaned) {
+      visit(HashedName(entries_[index].name.get_view()));
+    }
+    return is_orphaned;
   });
 }
 

@@ -28,6 +28,8 @@ struct DirectoryAnswer {
 // The masters of which a witness has complete records.
 struct WitnessedMasters {
   NodeMask nodes = 0;
+  // For each: the shards in which its records are incomplete after all, ascending.
+  std::map<NodeId, std::vector<ShardId>> incomplete_shards;
   // For each whose records also cover the departures: the shards in which they do not, ascending.
   std::map<NodeId, std::vector<ShardId>> frozen_shards;
 };
@@ -69,6 +71,10 @@ class Directory {
   void visit_orphaned_shards(const std::function<void(ShardId, Coverage)>& visit) const;
   void visit_orphaned_entries(const std::function<void(const HashedName&, Coverage)>& visit) const;
 
+  // Runs one slice of a scan from `cursor` over the same entries, and returns the next cursor.
+  ScanCursor scan_orphaned_entries(std::uint32_t cursor,
+                                   const std::function<void(const HashedName&)>& visit) const;
+
   bool has_background_work() const { return sweep_cursor_.has_value(); }
   void run_slice();
   void trim_memory(TrimBudget& budget) { entries_.trim_memory(budget); }
@@ -90,6 +96,11 @@ class Directory {
     std::uint32_t epoch = 0;
   };
 
+  struct FormerMaster {
+    Coverage coverage;
+    std::vector<ShardId> incomplete_shards;  // See WitnessedMasters.
+  };
+
   static bool is_current(const Entry& entry, const Shard& shard) {
     return shard.state != ShardState::foreign && entry.epoch >= shard.owned_since_epoch;
   }
@@ -103,7 +114,7 @@ class Directory {
   bool is_registration_finished_ = false;
   bool may_have_orphaned_entries_ = true;
   // By the master ID of an orphaned entry.
-  std::map<MemberId, Coverage> coverages_;
+  std::map<MemberId, FormerMaster> former_masters_;
   ScanCursor sweep_cursor_;
 };
 

@@ -10,7 +10,7 @@ void ReportTable::install_view(bool has_master_change) {
   const auto add_entry = [&](MemberId member) {
     const Entry* entry = find_entry(member);
     const std::uint32_t join_epoch = get_incarnation_number(member);
-    entries.push_back(entry != nullptr ? *entry : Entry{member, {join_epoch, join_epoch}});
+    entries.push_back(entry != nullptr ? *entry : Entry{member, join_epoch});
   };
   visit_nodes(view.nodes, [&](NodeId node) { add_entry(view.members[node]); });
   for (const Departure& departure : view.departures) {
@@ -24,6 +24,7 @@ void ReportTable::install_view(bool has_master_change) {
   if (has_master_change) {
     master_change_epoch_ = view.epoch;
   }
+  update_unreported_nodes();
   ++version_;
 }
 
@@ -48,16 +49,23 @@ MonotonicTime ReportTable::get_submission_time(MemberId origin, std::optional<Du
   return std::min(context_.now, flush_time - bounded_age + std::chrono::abs(bounded_age) / 32);
 }
 
-void ReportTable::record_report(MemberId sender, RestorationStage stage, std::uint32_t epoch) {
-  for (Entry& entry : entries_) {
-    if (entry.member == sender) {
-      std::uint32_t& report_epoch = entry.report_epochs[static_cast<std::size_t>(stage)];
-      report_epoch = std::max(report_epoch, epoch);
+void ReportTable::update_unreported_nodes() {
+  unreported_nodes_ = 0;
+  for (const Entry& entry : entries_) {
+    if (!has_reported(entry) && context_.view.contains(entry.member)) {
+      unreported_nodes_ |= get_node_bit(get_node(entry.member));
     }
   }
-  if (stage == RestorationStage::all_locks && epoch == epoch_) {
-    restored_nodes_ |= get_node_bit(get_node(sender));
+}
+
+void ReportTable::record_report(MemberId sender, std::uint32_t epoch) {
+  for (Entry& entry : entries_) {
+    if (entry.member == sender) {
+      entry.report_epoch = std::max(entry.report_epoch, epoch);
+    }
   }
+  restored_nodes_ |= epoch == epoch_ ? get_node_bit(get_node(sender)) : 0;
+  update_unreported_nodes();
   ++version_;
 }
 
@@ -91,38 +99,22 @@ bool ReportTable::is_repaired(MemberId member) const {
   return entry == nullptr || entry->is_repaired;
 }
 
-bool ReportTable::has_reported(MemberId member, RestorationStage stage) const {
+bool ReportTable::has_reported(MemberId member) const {
   const Entry* entry = find_entry(member);
-  return entry == nullptr || has_reported(*entry, stage);
+  return entry == nullptr || has_reported(*entry);
 }
 
-bool ReportTable::have_all_reported(RestorationStage stage, Coverage coverage) const {
-  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return has_reported(entry, stage) || entry.is_covered(coverage);
+bool ReportTable::have_all_reported(Coverage coverage, NodeMask ignored_nodes) const {
+  return std::ranges::all_of(entries_, [&](const Entry& entry) {
+    return has_reported(entry) || entry.is_covered(coverage) ||
+           ((ignored_nodes & get_node_bit(get_node(entry.member))) != 0 &&
+            context_.view.contains(entry.member));
   });
 }
 
-bool ReportTable::have_all_reported_or_expired(RestorationStage stage) const {
-  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return has_reported(entry, stage) || entry.is_expired;
-  });
-}
-
-bool ReportTable::have_non_serving_reported(Coverage coverage) const {
-  return std::all_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
-    return has_reported(entry, RestorationStage::blocking_locks) || entry.is_covered(coverage) ||
-           is_serving(entry);
-  });
-}
-
-NodeMask ReportTable::get_unreported_serving_nodes() const {
-  NodeMask nodes = 0;
-  for (const Entry& entry : entries_) {
-    if (!has_reported(entry, RestorationStage::blocking_locks) && is_serving(entry)) {
-      nodes |= get_node_bit(get_node(entry.member));
-    }
-  }
-  return nodes;
+bool ReportTable::have_all_reported_or_expired() const {
+  return std::ranges::all_of(
+      entries_, [this](const Entry& entry) { return has_reported(entry) || entry.is_expired; });
 }
 
 }  // namespace interlock

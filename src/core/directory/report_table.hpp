@@ -7,14 +7,12 @@
 
 namespace interlock {
 
-// A requester restores the locks that can block a request first, and its NL locks afterwards.
-enum class RestorationStage : std::uint8_t { blocking_locks, all_locks };
-
 // The incarnations whose locks on a resource this node knows from witness records.
 struct Coverage {
   MemberId master = MemberId::none;   // The resource's former master.
   std::uint32_t departure_epoch = 0;  // Also each incarnation that had departed by this epoch.
 
+  bool operator==(const Coverage&) const = default;
   // For a resource on which the master's own locks have no witness.
   Coverage copy_without_master() const { return {MemberId::none, departure_epoch}; }
 };
@@ -28,7 +26,7 @@ class ReportTable {
 
   void install_view(bool has_master_change);
   void record_flush_marker(MemberId sender, std::uint32_t epoch);
-  void record_report(MemberId sender, RestorationStage stage, std::uint32_t epoch);
+  void record_report(MemberId sender, std::uint32_t epoch);
   // The lease of the departed `member` has expired.
   void record_expiry(MemberId member);
   // See Departure::is_repaired. Must follow record_expiry().
@@ -53,22 +51,22 @@ class ReportTable {
   // These three are also true for a recovered incarnation.
   bool is_expired(MemberId member) const;
   bool is_repaired(MemberId member) const;
-  bool has_reported(MemberId member, RestorationStage stage) const;
-  // Ignores the incarnations in `coverage`.
-  bool have_all_reported(RestorationStage stage, Coverage coverage = {}) const;
-  // The same for blocking locks, but it also ignores the serving members.
-  bool have_non_serving_reported(Coverage coverage) const;
-  bool have_all_reported_or_expired(RestorationStage stage) const;
-  // The serving members that have not reported their blocking locks.
-  NodeMask get_unreported_serving_nodes() const;
-  bool have_serving_members_reported() const { return get_unreported_serving_nodes() == 0; }
+  bool has_reported(MemberId member) const;
+  // Ignores the incarnations in `coverage`, and the members on `ignored_nodes`.
+  bool have_all_reported(Coverage coverage = {}, NodeMask ignored_nodes = 0) const;
+  bool have_all_reported_or_expired() const;
+  // The members that have not reported.
+  NodeMask get_unreported_nodes() const { return unreported_nodes_; }
+  bool have_serving_members_reported() const {
+    return (unreported_nodes_ & context_.view.get_serving_nodes()) == 0;
+  }
   // The members that have finished the restoration of the current epoch.
   NodeMask get_restored_nodes() const { return restored_nodes_; }
 
  private:
   struct Entry {
     MemberId member = MemberId::none;
-    std::array<std::uint32_t, 2> report_epochs{};  // By RestorationStage.
+    std::uint32_t report_epoch = 0;
     bool is_expired = false;
     bool is_repaired = false;
     std::uint32_t departure_epoch = UINT32_MAX;  // The first in which this node saw it departed.
@@ -79,13 +77,8 @@ class ReportTable {
   };
 
   const Entry* find_entry(MemberId member) const;
-  bool is_serving(const Entry& entry) const {
-    return context_.view.contains(entry.member) &&
-           !context_.view.is_demoted(get_node(entry.member));
-  }
-  bool has_reported(const Entry& entry, RestorationStage stage) const {
-    return entry.report_epochs[static_cast<std::size_t>(stage)] >= master_change_epoch_;
-  }
+  bool has_reported(const Entry& entry) const { return entry.report_epoch >= master_change_epoch_; }
+  void update_unreported_nodes();
 
   const NodeContext& context_;
   std::vector<Entry> entries_;
@@ -93,6 +86,7 @@ class ReportTable {
   std::array<MonotonicTime, kMaxNodeCount> flush_times_{};
   NodeMask flushed_nodes_ = 0;
   NodeMask restored_nodes_ = 0;
+  NodeMask unreported_nodes_ = 0;
   std::uint32_t epoch_ = 0;
   std::uint32_t master_change_epoch_ = 0;
   std::uint64_t version_ = 0;

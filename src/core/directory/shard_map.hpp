@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 
@@ -15,6 +16,7 @@ namespace interlock {
 using ShardId = std::uint16_t;
 inline constexpr std::size_t kHashedShardCount = 4096;
 inline constexpr std::size_t kShardCount = kHashedShardCount + kMaxNodeCount;
+using ShardSet = std::bitset<kShardCount>;
 
 ShardId get_shard(const HashedName& name);
 constexpr ShardId get_home_shard(NodeId node) { return kHashedShardCount + node; }

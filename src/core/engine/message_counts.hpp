@@ -20,11 +20,12 @@ inline void add_message_counts(const Outbox& outbox, Statistics& statistics) {
                                  : statistics.sent_deadlock_message_count) +=
         outbox.get_sent_message_count(type);
   }
-  statistics.sent_rebuild_message_count = count_sent_messages<
-      FlushMarkerMessage, RegisterMessage, RegistrationDoneMessage, UnbindMessage, RestoreMessage,
-      BoundMessage, RestoreDemandMessage, RestoreDemandDoneMessage, GuardDemandMessage,
-      GuardDemandDoneMessage, BlockingLocksRestoredMessage, RestorationDoneMessage,
-      WitnessCompleteMessage, DepartedRecordMessage, DepartedRecordsCompleteMessage>(outbox);
+  statistics.sent_rebuild_message_count =
+      count_sent_messages<FlushMarkerMessage, RegisterMessage, RegistrationDoneMessage,
+                          UnbindMessage, RestoreMessage, BoundMessage, RestoreDemandMessage,
+                          RestoreDemandDoneMessage, GuardDemandMessage, GuardDemandDoneMessage,
+                          WitnessResetMessage, RestorationDoneMessage, WitnessCompleteMessage,
+                          DepartedRecordMessage, DepartedRecordsCompleteMessage>(outbox);
   statistics.sent_witness_message_count =
       count_sent_messages<WitnessRecordMessage, WitnessAcknowledgementMessage>(outbox);
 }

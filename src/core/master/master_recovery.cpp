@@ -61,6 +61,9 @@ void Master::relax_restriction(PoolIndex resource_index, bool is_frozen, ModeMas
   if (has_changed && !is_frozen) {
     queues_.resume_granting(resource.queues, excluded_modes);
     serve_requests(resource_index);
+    while (const auto entry = deferred_acknowledgements_.extract(resource_index)) {
+      acknowledge_release(resource_index, entry.mapped().owner, entry.mapped().lock);
+    }
     finish_operation(resource_index);
   }
 }
@@ -102,11 +105,13 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   if (message.held_mode) {
     queues_.force_held_mode(resource.queues, lock, *message.held_mode);
     queues_.notify_holder(resource.queues, lock);
+    witness_link_.report_change(lock);
   }
   if (message.request && message.sequence != 0) {
     queues_.restore_request(resource.queues, lock, *message.request, message.sequence);
+    witness_link_.report_change(lock);
     if (resource.is_frozen) {
-      register_requested_resource(resource_index);
+      get_submission_order(resource_index);
     }
   } else if (message.request && !admit_request(resource, lock, *message.request, message.age,
                                                message.reserved_sequence.value_or(0))) {
@@ -114,6 +119,9 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   }
   if (resource.is_frozen) {
     queues_.enqueue_blocked_deferred(resource.queues);
+  }
+  if (message.request) {
+    update_resource(resource_index);
   }
   finish_operation(resource_index);
 }
@@ -299,6 +307,7 @@ bool Master::relinquish_resource(PoolIndex resource_index) {
   std::size_t lock_count = 0;
   const auto must_stay = [&](const MasterLock& lock) {
     return lock.is_revocable || lock.is_delegation || !context_.view.contains(lock.owner) ||
+           (lock.owner == context_.self && witness_link_.has_waiting_answers()) ||
            ++lock_count > kMaxMovedLockCount;
   };
   if (queues_.find_holder(resource.queues, kAllModesMask, must_stay) != 0) {

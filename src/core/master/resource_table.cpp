@@ -18,6 +18,7 @@ PoolIndex ResourceTable::create(const HashedName& name) {
 
 void ResourceTable::mark_assigned(PoolIndex index, const HashedName& name) {
   resources_[index].is_assigned = true;
+  mark_displaced(index);
   resources_[index].usage.set_leader(context_.get_local_node(), policy_.remaster_threshold - 1);
   std::uint8_t& count = assigned_counts_[get_filter_index(name)];
   count += count != UINT8_MAX ? 1 : 0;
@@ -55,7 +56,8 @@ void ResourceTable::erase(ResourceIndex index) {
                          RemoveMessage{name.bytes, context_.fencing_clock.get_last_token()});
   } else if (resources_[index].is_assigned) {
     if (const auto witness = shard_map_.find_witness(get_shard(name), directory_node)) {
-      context_.outbox.send_held(*witness, WitnessRecordMessage{index, {.is_assignment = true}});
+      context_.outbox.send_held(
+          *witness, WitnessRecordMessage{index, {.is_assignment = true}, false, name.bytes});
     }
   }
   erase_record(index, name);
@@ -72,11 +74,13 @@ void ResourceTable::erase_record(ResourceIndex index, const HashedName& name) {
     count -= count != UINT8_MAX ? 1 : 0;
   }
   idle_count_ -= resources_[index].is_idle ? 1 : 0;
+  displaced_resources_.erase(index);
   resources_.erase(index, name);
 }
 
 void ResourceTable::clear() {
   resources_.clear();
+  displaced_resources_.clear();
   expiry_queue_.clear();
   assigned_counts_ = {};
   idle_count_ = 0;

@@ -1,5 +1,8 @@
 #include "master/witness_link.hpp"
 
+#include <algorithm>
+#include <map>
+
 #include "base/sparse_scan.hpp"
 
 namespace interlock {
@@ -35,9 +38,7 @@ WitnessRecord WitnessLink::make_witness_record(PoolIndex lock) const {
   }
   record.is_witnessed = !witness_record.is_empty();
   send_to_witness(*witness,
-                  {lock, witness_record, acknowledge,
-                   witness_record.is_empty() ? std::string_view()
-                                             : resources_[record.resource].name.get_view()});
+                  {lock, witness_record, acknowledge, resources_[record.resource].name.get_view()});
 }
 
 void WitnessLink::report_retained_lock(PoolIndex lock) {
@@ -58,13 +59,13 @@ void WitnessLink::report_retained_lock(PoolIndex lock) {
 }
 
 [[gnu::noinline]] void WitnessLink::assign_resource(PoolIndex resource, const HashedName& name) {
-  if (is_active_ && !resources_[resource].is_assigned && find_witness(resource)) {
+  if (!resources_[resource].is_assigned && find_witness(resource)) {
     resources_.mark_assigned(resource, name);
     send_assignment(resource, true);
   }
 }
 
-bool WitnessLink::send_assignment(PoolIndex resource, bool acknowledge) {
+void WitnessLink::send_assignment(PoolIndex resource, bool acknowledge) {
   const std::optional<NodeId> witness =
       resources_[resource].is_assigned ? find_witness(resource) : std::nullopt;
   if (witness) {
@@ -73,7 +74,6 @@ bool WitnessLink::send_assignment(PoolIndex resource, bool acknowledge) {
                                acknowledge,
                                resources_[resource].name.get_view()});
   }
-  return witness.has_value();
 }
 
 void WitnessLink::send_to_witness(NodeId witness, const WitnessRecordMessage& message) {
@@ -111,34 +111,81 @@ void WitnessLink::install_view() {
     links_[node].answers.clear();
     links_[node].answer_sizes.clear();
   });
-  is_active_ = false;
-  lock_cursor_.reset();
+  is_synchronizing_ = false;
 }
 
-void WitnessLink::begin_synchronization() {
-  is_active_ = true;
-  resource_cursor_ = lock_cursor_ = 0;
+void WitnessLink::update_witnesses(NodeMask changed_masters) {
+  if (changed_masters == 0) {
+    return;
+  }
+  const NodeId local_node = context_.get_local_node();
+  if ((changed_masters & get_node_bit(local_node)) != 0) {
+    std::ranges::fill(witness_ids_, MemberId::none);
+    unsynchronized_shards_.reset();
+  }
+  if (context_.is_demoted()) {
+    return;
+  }
+  std::map<NodeId, WitnessResetMessage> resets;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const std::optional<NodeId> witness = shard_map_.find_witness(shard, local_node);
+    const MemberId witness_id = witness ? context_.get_master_id(*witness) : MemberId::none;
+    if (const MemberId previous_id = std::exchange(witness_ids_[shard], witness_id);
+        previous_id != witness_id) {
+      if (previous_id != MemberId::none && context_.is_serving(previous_id)) {
+        resets[get_node(previous_id)].shards.push_back(shard);
+      }
+      unsynchronized_shards_[shard] = witness.has_value();
+      resource_cursor_ = lock_cursor_ = 0;
+    }
+  }
+  for (const auto& [node, message] : resets) {
+    context_.outbox.send(node, message);
+  }
+}
+
+void WitnessLink::confirm_records() {
+  if (context_.is_demoted()) {
+    return;
+  }
+  std::map<NodeId, WitnessCompleteMessage> messages;
+  const NodeMask other_nodes =
+      context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node());
+  NodeMask nodes = unsynchronized_shards_.none() ? other_nodes : 0;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (unsynchronized_shards_.test(shard)) {
+      messages[get_node(witness_ids_[shard])].incomplete_shards.push_back(shard);
+    } else if (witness_ids_[shard] != MemberId::none) {
+      nodes |= get_node_bit(get_node(witness_ids_[shard]));
+    }
+  }
+  visit_nodes(nodes, [&](NodeId node) { context_.outbox.send(node, messages[node]); });
 }
 
 void WitnessLink::run_slice() {
-  if (!lock_cursor_) {
-    return;
-  }
   if (resource_cursor_) {
-    resource_cursor_ =
-        run_sparse_scan(resources_.get_records(), resource_cursor_, context_.slice_size,
-                        [this](PoolIndex resource) { return send_assignment(resource, false); });
+    resource_cursor_ = resources_.get_displaced_resources().scan(
+        *resource_cursor_, context_.get_background_slice_size(), [this](PoolIndex resource) {
+          if (needs_synchronization(resource)) {
+            send_assignment(resource, false);
+          }
+        });
     return;
   }
-  lock_cursor_ = run_sparse_scan(queues_.get_locks(), lock_cursor_, context_.slice_size,
-                                 [this](PoolIndex lock) {
-                                   report_change(lock);
-                                   return queues_.get_lock(lock).is_witnessed;
-                                 });
+  lock_cursor_ = run_sparse_scan(
+      queues_.get_locks(), lock_cursor_, context_.slice_size, [this](PoolIndex lock) {
+        const MasterLock& record = queues_.get_lock(lock);
+        const bool has_record =
+            record.owner == context_.self && !make_witness_record(lock).is_empty();
+        if (has_record && needs_synchronization(record.resource)) {
+          report_change(lock);
+        }
+        return has_record;
+      });
   if (!lock_cursor_) {
-    context_.outbox.broadcast(
-        context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node()),
-        WitnessCompleteMessage{context_.view.epoch});
+    is_synchronizing_ = false;
+    unsynchronized_shards_.reset();
+    confirm_records();
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "master/answer_gate.hpp"
 #include "master/resource_table.hpp"
@@ -12,8 +13,8 @@ namespace interlock {
 // An answer to the local requester waits until the witness has acknowledged every earlier record.
 // So a witness that stops acknowledging has an upper bound on all that this node can ever use.
 //
-// Records last for one epoch, and a witness trusts them only after WitnessCompleteMessage. Until
-// this node begins to send them again, nobody relies on them, and no answer waits.
+// A shard's records last for as long as its master and its witness do. In each epoch, a witness
+// trusts them only after WitnessCompleteMessage, so no answer waits beyond the end of its epoch.
 class WitnessLink {
  public:
   WitnessLink(NodeContext& context, const ShardMap& shard_map, ResourceTable& resources,
@@ -76,13 +77,19 @@ class WitnessLink {
   // Takes only messages of the current epoch. Throws ProtocolError.
   void handle_message(MemberId sender, const WitnessAcknowledgementMessage& message);
 
+  bool has_waiting_answers() const { return awaited_nodes_ != 0; }
   AnswerGate& get_gate() { return gate_; }
 
   // Sends every waiting answer.
   void install_view();
-  // Begins to send all records. Needs this node's blocking locks to be restored.
-  void begin_synchronization();
-  bool has_background_work() const { return lock_cursor_.has_value(); }
+  // Follows the new shard map. `changed_masters` have begun or ended.
+  void update_witnesses(NodeMask changed_masters);
+  // Completes the shards whose witness has stayed. Needs this node's locks on their names to be
+  // restored.
+  void confirm_records();
+  // Begins to send the records of the other shards. Needs all this node's locks to be restored.
+  void begin_synchronization() { is_synchronizing_ = unsynchronized_shards_.any(); }
+  bool has_background_work() const { return is_synchronizing_; }
   void run_slice();
 
  private:
@@ -93,13 +100,16 @@ class WitnessLink {
   };
 
   std::optional<NodeId> find_witness(MemberId owner, PoolIndex resource) const {
-    return owner == context_.self && is_active_ ? find_witness(resource) : std::nullopt;
+    return owner == context_.self ? find_witness(resource) : std::nullopt;
   }
   std::optional<NodeId> find_witness(PoolIndex resource) const;
   WitnessRecord make_witness_record(PoolIndex lock) const;
   void send_record(PoolIndex lock, WitnessRecord witness_record, bool acknowledge);
-  // Returns whether the resource has an assignment that needs a witness.
-  bool send_assignment(PoolIndex resource, bool acknowledge);
+  // Does nothing unless the resource has an assignment that needs a witness.
+  void send_assignment(PoolIndex resource, bool acknowledge);
+  bool needs_synchronization(PoolIndex resource) const {
+    return unsynchronized_shards_.test(get_shard(resources_.get_name(resource)));
+  }
   void send_to_witness(NodeId witness, const WitnessRecordMessage& message);
 
   NodeContext& context_;
@@ -109,7 +119,10 @@ class WitnessLink {
   AnswerGate gate_{context_};
   std::array<Link, kMaxNodeCount> links_;
   NodeMask awaited_nodes_ = 0;
-  bool is_active_ = false;
+  // By shard: the master ID of the node that gets its records, or MemberId::none.
+  std::vector<MemberId> witness_ids_ = std::vector<MemberId>(kShardCount);
+  ShardSet unsynchronized_shards_;  // Their witness lacks records from before it became that.
+  bool is_synchronizing_ = false;
   ScanCursor resource_cursor_;
   ScanCursor lock_cursor_;
 };

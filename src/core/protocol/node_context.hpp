@@ -33,6 +33,8 @@ struct NodeContext {
   NodeId get_local_node() const { return get_node(self); }
   // Notices in one slice. Each makes an application run, so it costs many record visits.
   std::uint32_t get_event_slice_size() const { return std::min(slice_size, kMaxEventSliceSize); }
+  // Records that one slice changes while requests go on.
+  std::uint32_t get_background_slice_size() const { return (slice_size + 3) / 4; }
   bool is_lease_valid() const { return now < lease_expiry; }
   bool is_view_lease_valid() const { return now < view_lease_expiry; }
 

@@ -11,18 +11,6 @@ void GuardDemands::handle_message(MemberId sender, const GuardDemandDoneMessage&
   }
 }
 
-std::vector<GuardDemands::DemandedResource> GuardDemands::take_all_resources() {
-  std::vector<DemandedResource> resources;
-  for (const std::vector<DemandedResource>& batch : batches_) {
-    resources.insert(resources.end(), batch.begin(), batch.end());
-  }
-  for (const PoolIndex resource : unsent_resources_) {
-    resources.push_back({resource, resources_.get_name(resource).hash});
-  }
-  clear();
-  return resources;
-}
-
 void GuardDemands::clear() {
   unsent_resources_.clear();
   batches_.clear();
@@ -37,7 +25,7 @@ bool GuardDemands::can_send_batch() const {
   };
   return !unsent_resources_.empty() && !view.departures.empty() &&
          std::ranges::all_of(view.departures, has_only_orphans) &&
-         reports_.have_non_serving_reported({.departure_epoch = view.epoch});
+         reports_.have_all_reported({.departure_epoch = view.epoch}, view.get_serving_nodes());
 }
 
 void GuardDemands::send_batch() {

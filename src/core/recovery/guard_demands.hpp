@@ -22,11 +22,9 @@ class GuardDemands {
   // `resource` is no longer frozen.
   void erase_resource(PoolIndex resource) { unsent_resources_.erase(resource); }
   void handle_message(MemberId sender, const GuardDemandDoneMessage& message);
-  // Ends every demand, and returns its resources.
-  std::vector<DemandedResource> take_all_resources();
   void clear();
 
-  bool has_background_work() const { return answered_count_ != 0 || can_send_batch(); }
+  bool has_urgent_work() const { return answered_count_ != 0 || can_send_batch(); }
   void send_batch();
   // Returns the resources of one batch, on which every orphan has its guard, if there is one.
   std::vector<DemandedResource> take_answered_resources();

@@ -6,6 +6,9 @@ namespace interlock {
 
 void RestoreDemands::handle_message(MemberId sender, const RestoreDemandDoneMessage& message) {
   const NodeMask bit = get_node_bit(get_node(sender));
+  if ((nodes_ & bit) == 0) {
+    return;
+  }
   const auto batch = std::ranges::find_if(
       batches_, [bit](const Batch& other) { return (other.awaited_nodes & bit) != 0; });
   if (message.epoch == context_.view.epoch && batch != batches_.end()) {
@@ -13,14 +16,8 @@ void RestoreDemands::handle_message(MemberId sender, const RestoreDemandDoneMess
   }
 }
 
-void RestoreDemands::install_view() {
-  for (const Batch& batch : std::exchange(batches_, {})) {
-    unsent_resources_.insert(unsent_resources_.end(), batch.resources.begin(),
-                             batch.resources.end());
-  }
-}
-
-void RestoreDemands::clear() {
+void RestoreDemands::reset_demands(NodeMask nodes) {
+  nodes_ = nodes;
   unsent_resources_.clear();
   batches_.clear();
 }
@@ -30,7 +27,7 @@ void RestoreDemands::send_batch() {
     return;
   }
   Batch& batch = batches_.emplace_back();
-  batch.awaited_nodes = reports_.get_unreported_serving_nodes();
+  batch.awaited_nodes = get_unreported_nodes();
   RestoreDemandMessage message{context_.view.epoch};
   const std::size_t max_count = std::min(context_.slice_size, kMaxDemandedNameCount);
   for (; !unsent_resources_.empty() && batch.resources.size() < max_count;

@@ -24,14 +24,15 @@ class RestoreDemands {
 
   void add_resource(DemandedResource resource) { unsent_resources_.push_back(resource); }
   void handle_message(MemberId sender, const RestoreDemandDoneMessage& message);
-  // The members drop the demands of earlier epochs, so those are sent again.
-  void install_view();
-  void clear();
+  // Forgets the demands, as the members do in a new epoch. Later ones go to `nodes`.
+  void reset_demands(NodeMask nodes);
+  // Those of `nodes` that have not reported.
+  NodeMask get_unreported_nodes() const { return nodes_ & reports_.get_unreported_nodes(); }
 
-  bool has_background_work() const { return !unsent_resources_.empty() || has_answered_batch(); }
-  // Sends up to one slice of names to the serving members that have not reported.
+  bool has_urgent_work() const { return !unsent_resources_.empty() || has_answered_batch(); }
+  // Sends up to one slice of names to get_unreported_nodes().
   void send_batch();
-  // Returns resources on which no serving member has an unrestored lock that can block a request.
+  // Returns resources on which none of `nodes` has an unrestored lock that can block a request.
   std::vector<DemandedResource> take_answered_resources();
 
  private:
@@ -42,11 +43,12 @@ class RestoreDemands {
 
   bool has_answered_batch() const {
     return !batches_.empty() &&
-           (batches_.front().awaited_nodes & reports_.get_unreported_serving_nodes()) == 0;
+           (batches_.front().awaited_nodes & reports_.get_unreported_nodes()) == 0;
   }
 
   const NodeContext& context_;
   const ReportTable& reports_;
+  NodeMask nodes_ = 0;
   std::deque<DemandedResource> unsent_resources_;
   std::deque<Batch> batches_;
 };

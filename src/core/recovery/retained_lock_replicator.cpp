@@ -68,7 +68,7 @@ bool RetainedLockReplicator::send_resource(PoolIndex resource) {
 void RetainedLockReplicator::send_frozen_name(const HashedName& name) {
   ++frozen_name_count_;
   for (const Departure& departure : context_.view.departures) {
-    if (!reports_.has_reported(departure.member, RestorationStage::blocking_locks)) {
+    if (!reports_.has_reported(departure.member)) {
       master_.get_witness_link().send_departed_record(departure.member, frozen_name_count_, name,
                                                       {.mode = Mode::EX, .is_assignment = true});
     }

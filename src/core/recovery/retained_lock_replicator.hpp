@@ -22,9 +22,7 @@ class RetainedLockReplicator {
   void run_slice();
 
  private:
-  bool is_covered(Coverage coverage) const {
-    return reports_.have_all_reported(RestorationStage::blocking_locks, coverage);
-  }
+  bool is_covered(Coverage coverage) const { return reports_.have_all_reported(coverage); }
   // These two return whether they have sent a record.
   bool send_lock(PoolIndex lock);
   bool send_resource(PoolIndex resource);

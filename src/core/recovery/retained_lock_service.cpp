@@ -13,28 +13,34 @@ constexpr std::uint32_t kScannedSliceCount = 8;
 }  // namespace
 
 bool RetainedLockService::can_answer_query() const {
-  return !queries_.empty() && (queries_.front().second.epoch != context_.view.epoch ||
-                               reports_.is_expired(queries_.front().second.owner));
+  return !queries_.empty() &&
+         (queries_.front().second.epoch != context_.view.epoch ||
+          reports_.is_expired(queries_.front().second.owner)) &&
+         reports_.have_serving_members_reported() && !takeover_.has_background_work() &&
+         !retained_locks_.has_background_work();
 }
 
-bool RetainedLockService::has_background_work() const {
-  return (can_answer_query() || request_cursor_ || !master_.get_fail_fast_locks().empty() ||
+bool RetainedLockService::can_check_requests() const {
+  return (request_cursor_ || !master_.get_fail_fast_locks().empty() ||
           (!context_.view.departures.empty() && checked_version_ != reports_.get_version())) &&
-         !takeover_.needs_pass() && !retained_locks_.has_background_work() &&
-         reports_.have_serving_members_reported();
+         takeover_.get_applied_version() == reports_.get_version() &&
+         !retained_locks_.has_urgent_work();
 }
 
-void RetainedLockService::run_slice() {
-  if (!has_background_work()) {
-    return;
-  }
+bool RetainedLockService::has_urgent_work() const {
+  return can_answer_query() || can_check_requests();
+}
+
+void RetainedLockService::run_urgent_slice() {
   if (can_answer_query()) {
     if (const auto& [sender, query] = queries_.front(); query.epoch == context_.view.epoch) {
       answer_query(sender, query);
     }
     queries_.pop_front();
   }
-  check_requests();
+  if (can_check_requests()) {
+    check_requests();
+  }
 }
 
 void RetainedLockService::answer_query(MemberId sender, const RetainedLockQuery& query) {
@@ -109,11 +115,10 @@ RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resou
   Blockage blockage;
   const std::vector<Departure>& departures = context_.view.departures;
   const auto has_unreported_locks = [this](const Departure& departure) {
-    return departure.needs_recovery &&
-           !reports_.has_reported(departure.member, RestorationStage::blocking_locks);
+    return departure.needs_recovery && !reports_.has_reported(departure.member);
   };
   if (resource.is_frozen && std::ranges::any_of(departures, has_unreported_locks) &&
-      reports_.have_all_reported_or_expired(RestorationStage::blocking_locks)) {
+      reports_.have_all_reported_or_expired()) {
     blockage.modes = kAllModesMask;  // A failed incarnation may have had any lock on it.
   }
   queues_.visit_holders(resource.queues, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {

@@ -8,7 +8,7 @@
 namespace interlock {
 
 // Serves the recovery handler's queries, and reports each request with kFailIfRetained that waits
-// for a recovery. Both wait until this master knows which locks are retained.
+// for a recovery. A query waits until this master knows all its retained locks.
 class RetainedLockService {
  public:
   RetainedLockService(NodeContext& context, Master& master, const ReportTable& reports,
@@ -22,8 +22,8 @@ class RetainedLockService {
   void handle_query(MemberId sender, const RetainedLockQuery& query) {
     queries_.emplace_back(sender, query);
   }
-  bool has_background_work() const;
-  void run_slice();
+  bool has_urgent_work() const;
+  void run_urgent_slice();
 
  private:
   // The part of a resource that waits for a recovery.
@@ -35,6 +35,7 @@ class RetainedLockService {
   };
 
   bool can_answer_query() const;
+  bool can_check_requests() const;
   void answer_query(MemberId sender, const RetainedLockQuery& query);
   void check_requests();
   Blockage find_blockage(PoolIndex resource) const;

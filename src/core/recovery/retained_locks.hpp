@@ -3,6 +3,7 @@
 
 #include <tuple>
 
+#include "base/index_set.hpp"
 #include "base/page_containers.hpp"
 #include "master/master.hpp"
 
@@ -11,16 +12,24 @@ namespace interlock {
 // A departed owner's requests end at once. When its lease has expired, its other locks end unless
 // they are retained, and a revocable lock is retained in its upper bound. Retained locks end with
 // the owner's recovery, and the recovery handler may adopt them before.
+//
+// These changes take effect per resource: at once if it has a pending request, otherwise before
+// its next request, and otherwise in a background scan.
 class RetainedLocks {
  public:
   RetainedLocks(NodeContext& context, Master& master, const ReportTable& reports)
       : context_(context), master_(master), reports_(reports) {}
 
   // An owner has departed, its lease has expired, or it is recovered.
-  void begin_scan() { cursor_ = 0; }
-  // The restoration of blocking locks goes first, since more requests wait for it.
+  void begin_scan();
+  // Brings the departed owners' locks on `resource` up to date, which may erase it.
+  void update_resource(PoolIndex resource);
+
+  bool has_urgent_work() const { return request_cursor_.has_value(); }
+  void run_urgent_slice();
+  // The restoration goes first, since a second failure costs more until it has ended.
   bool has_background_work() const { return cursor_ && reports_.have_serving_members_reported(); }
-  void run_slice();
+  void run_background_slice();
 
   // Whether a departed owner may still use a lock that conflicts with `mode`.
   bool has_unexpired_holder(const Resource& resource, Mode mode) const;
@@ -34,12 +43,18 @@ class RetainedLocks {
  private:
   using StalledRequestSet = PageHashSet<std::tuple<MemberId, LockId, std::uint32_t>>;
 
+  bool is_departed(PoolIndex lock) const {
+    return !context_.view.contains(queues_.get_lock(lock).owner);
+  }
+
   NodeContext& context_;
   Master& master_;
   const ResourceTable& resources_ = master_.get_resources();
   const LockQueues& queues_ = master_.get_queues();
   const ReportTable& reports_;
-  ScanCursor cursor_;
+  ScanCursor cursor_;  // Over the locks. While it is empty, every resource is up to date.
+  ScanCursor request_cursor_;
+  IndexSet updated_resources_;  // Since begin_scan().
   StalledRequestSet stalled_requests_;
 };
 

@@ -1,0 +1,93 @@
+// A witness's records of the locks of one owner at one master.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/index_list.hpp"
+#include "base/name_store.hpp"
+#include "base/segmented_index.hpp"
+#include "directory/shard_map.hpp"
+#include "protocol/takeover_messages.hpp"
+
+namespace interlock {
+
+// The records are indexed by name at all times, so a takeover can use them at once. Those of one
+// name form a list, whose head is in `heads_` and whose other records are in `followers_`. So an
+// update costs the same however many locks a name has. Not thread-safe.
+class WitnessRecordSet {
+ public:
+  // What the records of one name imply.
+  struct Bound {
+    // The modes in which a grant could violate exclusion, order or a copy of the value.
+    ModeMask excluded_modes = 0;
+    bool is_assigned = false;
+    bool has_retained_lock = false;  // An assignment counts as one.
+  };
+
+  explicit WitnessRecordSet(MemberId owner, bool is_exact = false)
+      : owner_(owner), is_exact_(is_exact) {}
+
+  MemberId get_owner() const { return owner_; }
+  // Whether the records were already retained locks.
+  bool is_exact() const { return is_exact_; }
+  // Includes obsolete records.
+  std::uint32_t get_size() const { return records_.get_size(); }
+
+  // Throws ProtocolError.
+  void apply_record(const WitnessRecordMessage& message);
+  // Makes the present records of `shards` obsolete, which every other method then ignores.
+  void reset_shards(const std::vector<ShardId>& shards);
+  // Visits the next `slot_count` slots. Returns false once no obsolete record remains.
+  bool erase_obsolete_records(std::uint32_t slot_count);
+
+  Bound get_bound(const HashedName& name) const;
+  // Erases the records of `name`, and returns them.
+  std::vector<WitnessRecord> take_records(const HashedName& name);
+  // Calls visit(name) for the records in the next `slot_count` slots. `visit` must take that name's
+  // records. Returns false once the set is empty. No record may be applied after the first call.
+  bool drain_names(std::uint32_t slot_count, const std::function<void(const HashedName&)>& visit);
+
+  void trim_memory(TrimBudget& budget);
+
+ private:
+  struct Record {
+    StoredName name;
+    WitnessRecord witness_record;
+    ShardId shard = 0;
+    std::uint32_t generation = 0;  // Of its shard, when it was applied.
+    std::uint32_t key = 0;         // The handle, and its kind in the lowest bit.
+    ListLinks links;
+  };
+
+  static std::uint64_t get_follower_hash(const HashedName& name, std::uint32_t key) {
+    return name.hash + key * 0x9e3779b97f4a7c15U;
+  }
+  std::uint32_t get_generation(ShardId shard) const {
+    return generations_.empty() ? 0 : generations_[shard];
+  }
+  bool is_obsolete(const Record& record) const {
+    return record.generation != get_generation(record.shard);
+  }
+  bool has_name(PoolIndex index, const HashedName& name) const {
+    return records_[index].name.get_view() == name.bytes;
+  }
+  PoolIndex find_head(const HashedName& name) const {
+    return heads_.find(name.hash, [&](PoolIndex index) { return has_name(index, name); });
+  }
+  // `head` is 0 if `name` has no record.
+  PoolIndex insert_record(const HashedName& name, PoolIndex head, std::uint32_t key);
+  void erase_record(const HashedName& name, PoolIndex head, PoolIndex index);
+
+  MemberId owner_;
+  bool is_exact_;
+  Pool<Record> records_;
+  NameStore names_;
+  SegmentedIndex heads_;                    // By name hash.
+  SegmentedIndex followers_;                // By get_follower_hash().
+  std::vector<std::uint32_t> generations_;  // By shard. Empty until the first reset.
+  PoolIndex obsolete_cursor_ = 0;
+  PoolIndex drain_cursor_ = 0;
+};
+
+}  // namespace interlock
