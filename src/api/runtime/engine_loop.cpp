@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sched.h>
 
+#include "base/page_allocator.hpp"
 #include "posix/clock.hpp"
 #include "posix/scheduling.hpp"
 
@@ -38,12 +39,16 @@ NodeStatus EngineLoop::run(MonotonicTime start_time, const std::function<void()>
   engine_start_time_ = start_time;
   posix::request_low_latency();
   const posix::ThreadGroup& threads = *posix::ThreadGroup::get_current();
+  DeferredUnmapper unmapper;
   for (bool has_joined = false; status_.state == NodeState::member;) {
     if (threads.has_failed()) [[unlikely]] {
       return {NodeState::fenced, threads.get_failure()};
     }
+    unmapper.unmap_slice();
     if (!run_iteration()) {
-      wait_for_input();
+      if (!unmapper.has_blocks()) {
+        wait_for_input();
+      }
     } else if (!has_joined && engine_.get_membership().get_self() != MemberId::none) {
       has_joined = true;
       page_.incarnation = get_incarnation(engine_.get_membership().get_self());

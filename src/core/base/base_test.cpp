@@ -100,6 +100,22 @@ TEST(SegmentedIndexTest, AgreesWithMapUnderCollisions) {
   }
 }
 
+// The overflow counts saturate, and a search for an absent index must still end.
+TEST(SegmentedIndexTest, KeepsThousandsOfEqualHashes) {
+  constexpr PoolIndex kCount = 2000;
+  SegmentedIndex index;
+  for (const std::uint64_t hash : {std::uint64_t{0}, std::uint64_t{1} << 63}) {
+    for (PoolIndex record = 1; record <= kCount; ++record) {
+      index.insert(hash, record);
+    }
+    for (PoolIndex record = 1; record <= kCount; ++record) {
+      ASSERT_TRUE(index.erase(hash, record));
+    }
+    EXPECT_EQ(index.find_first(hash), 0U);
+  }
+  EXPECT_THROW(index.insert(0, 1U << 28), std::bad_alloc);
+}
+
 TEST(IndexListTest, KeepsOrderThroughErasure) {
   Pool<Record> pool;
   IndexList<Record> list;

@@ -6,13 +6,15 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/page_allocator.hpp"
+
 namespace interlock {
 
 // Index 0 is never allocated, and stands for "no record".
 using PoolIndex = std::uint32_t;
 
 // Always hands out the lowest free index, so that live records gather at the start of a pool and
-// the rest empties after a burst. A search reads one word per 4,096 indexes that it passes; it
+// the rest empties after a burst. A search reads one word per 262,144 indexes that it passes; it
 // starts at the lowest word that can have a free one. Not thread-safe.
 class IndexAllocator {
  public:
@@ -29,7 +31,9 @@ class IndexAllocator {
   void free(PoolIndex index) {
     const std::size_t word_index = index / kWordSize;
     if (words_[word_index] == kFullWord) {
-      summaries_[word_index / kWordSize] &= ~get_bit(word_index);
+      const std::size_t summary_index = word_index / kWordSize;
+      summaries_[summary_index] &= ~get_bit(word_index);
+      top_summaries_[summary_index / kWordSize] &= ~get_bit(summary_index);
       first_word_ = std::min(first_word_, word_index);
     }
     words_[word_index] &= ~get_bit(index);
@@ -48,7 +52,16 @@ class IndexAllocator {
 
   // Advances first_word_ to the lowest word that is not full, and adds words if there is none.
   [[gnu::noinline]] void find_free_word() {
-    for (std::size_t summary_index = first_word_ / kWordSize;; ++summary_index) {
+    for (std::size_t top_index = first_word_ / (kWordSize * kWordSize);;) {
+      if (top_index == top_summaries_.size()) {
+        top_summaries_.push_back(0);
+      }
+      if (top_summaries_[top_index] == kFullWord) {
+        ++top_index;
+        continue;
+      }
+      const std::size_t summary_index =
+          top_index * kWordSize + std::countr_one(top_summaries_[top_index]);
       if (summary_index == summaries_.size()) {
         summaries_.reserve(std::bit_ceil(summary_index + 1));  // So that push_back() cannot throw.
         words_.resize((summary_index + 1) * kWordSize);
@@ -62,12 +75,14 @@ class IndexAllocator {
           return;
         }
       }
+      top_summaries_[top_index] |= get_bit(summary_index);
     }
   }
 
-  std::vector<std::uint64_t> words_;      // One bit per index: it is allocated.
-  std::vector<std::uint64_t> summaries_;  // One bit per word: a search has found it full.
-  std::size_t first_word_ = 0;            // The words before it are full.
+  PageVector<std::uint64_t> words_;           // One bit per index: it is allocated.
+  std::vector<std::uint64_t> summaries_;      // One bit per word: a search has found it full.
+  std::vector<std::uint64_t> top_summaries_;  // The same for each summary.
+  std::size_t first_word_ = 0;                // The words before it are full.
 };
 
 }  // namespace interlock

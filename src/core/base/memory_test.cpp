@@ -52,6 +52,41 @@ TEST(IndexAllocatorTest, AllocatesLowestFreeIndex) {
   EXPECT_GT(end, 5 * 4096U);
 }
 
+TEST(IndexAllocatorTest, FindsFreeIndexesAcrossFullRanges) {
+  constexpr PoolIndex kEnd = 600'000;
+  IndexAllocator allocator;
+  for (PoolIndex index = 1; index < kEnd; ++index) {
+    ASSERT_EQ(allocator.allocate(), index);
+  }
+  const std::vector<PoolIndex> free_indexes{1, 4096, 262'143, 262'144, 524'289};
+  for (PoolIndex end = kEnd; end < kEnd + 2; ++end) {
+    for (const PoolIndex index : free_indexes) {
+      allocator.free(index);
+    }
+    for (const PoolIndex index : free_indexes) {
+      EXPECT_EQ(allocator.allocate(), index);
+    }
+    EXPECT_EQ(allocator.allocate(), end);
+  }
+}
+
+TEST(DeferredUnmapperTest, UnmapsFreedBlocksInSlices) {
+  constexpr std::size_t kSliceCount = 4;
+  DeferredUnmapper unmapper;
+  std::vector<const char*> addresses;
+  {
+    const PageVector<char> bytes(kSliceCount * DeferredUnmapper::kSliceSize, 'x');
+    for (std::size_t slice = 0; slice < kSliceCount; ++slice) {
+      addresses.push_back(&bytes[slice * DeferredUnmapper::kSliceSize]);
+    }
+  }
+  for (std::size_t count = kSliceCount; count != 0; --count, unmapper.unmap_slice()) {
+    EXPECT_EQ(std::ranges::count_if(addresses, is_resident), count);
+  }
+  EXPECT_EQ(std::ranges::count_if(addresses, is_resident), 0);
+  EXPECT_FALSE(unmapper.has_blocks());
+}
+
 TEST(PoolTest, ResolvedIndexOutlastsGrowth) {
   Pool<PooledRecord> pool;
   const ResolvedIndex<PooledRecord> index = pool.resolve_index(pool.allocate());

@@ -3,10 +3,16 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <memory>
 #include <new>
 
 namespace interlock {
+namespace {
+
+thread_local DeferredUnmapper* current_unmapper = nullptr;
+
+}  // namespace
 
 void* allocate_block(std::size_t size, bool is_mapped) {
   if (!is_mapped) {
@@ -19,13 +25,42 @@ void* allocate_block(std::size_t size, bool is_mapped) {
   return pages;
 }
 
-void free_block(void* block, std::size_t size, bool is_mapped) {
-  if (is_mapped) {
-    ::munmap(block, size);
-  } else {
+void free_block(void* block, std::size_t size, bool is_mapped) try {
+  if (!is_mapped) {
     ::operator delete(block);
+  } else if (current_unmapper != nullptr) {
+    current_unmapper->blocks_.emplace_back(static_cast<char*>(block), size);
+  } else {
+    ::munmap(block, size);
+  }
+} catch (const std::bad_alloc&) {
+  ::munmap(block, size);
+}
+
+DeferredUnmapper::DeferredUnmapper() { current_unmapper = this; }
+
+DeferredUnmapper::~DeferredUnmapper() {
+  current_unmapper = nullptr;
+  while (has_blocks()) {
+    unmap_slice();
   }
 }
+
+void DeferredUnmapper::unmap_slice() {
+  constexpr std::size_t kMinCost = kSliceSize / 32;  // Of a system call.
+  for (std::size_t cost = 0; cost < kSliceSize && has_blocks();) {
+    std::span<char>& block = blocks_.back();
+    const std::size_t size = std::min(block.size(), kSliceSize);
+    ::munmap(block.data(), size);
+    cost += std::max(size, kMinCost);
+    block = block.subspan(size);
+    if (block.empty()) {
+      blocks_.pop_back();
+    }
+  }
+}
+
+void populate_pages(void* block, std::size_t size) { ::madvise(block, size, MADV_POPULATE_WRITE); }
 
 void request_huge_pages(void* block, std::size_t size) {
   constexpr std::size_t kHugePageSize = 2 << 20;

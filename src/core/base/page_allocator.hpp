@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <vector>
 
 namespace interlock {
@@ -19,8 +20,32 @@ void free_block(void* block, std::size_t size, bool is_mapped);
 // Returns the whole pages within `size` bytes at `bytes` to the kernel, and returns their size.
 // They stay addressable, and their content is lost.
 std::size_t discard_pages(char* bytes, std::size_t size);
+// For a mapped block that is about to be written. One call costs less than a fault for each page,
+// and a page that is read first would take two faults and a TLB shootdown.
+void populate_pages(void* block, std::size_t size);
 // Asks the kernel to back `size` bytes of a mapped block with huge pages, if it fills any.
 void request_huge_pages(void* block, std::size_t size);
+
+// Unmapping takes about 0.1 ms per MiB, and one step of an event loop may free whole tables. While
+// this object exists, free_block() on its thread leaves mapped blocks to it. Not thread-safe.
+class DeferredUnmapper {
+ public:
+  static constexpr std::size_t kSliceSize = std::size_t{1} << 20;
+
+  DeferredUnmapper();
+  DeferredUnmapper(const DeferredUnmapper&) = delete;
+  DeferredUnmapper& operator=(const DeferredUnmapper&) = delete;
+  ~DeferredUnmapper();
+
+  bool has_blocks() const { return !blocks_.empty(); }
+  // Unmaps about kSliceSize bytes. Small blocks count as more than their size.
+  void unmap_slice();
+
+ private:
+  friend void free_block(void* block, std::size_t size, bool is_mapped);
+
+  std::vector<std::span<char>> blocks_;
+};
 
 // For standard and Boost containers whose size follows the load.
 template <typename Value>

@@ -154,6 +154,9 @@ class Pool {
       chunk_origins_.resize(chunks_.size() + 1);
       // Most pools never outgrow one chunk, which is not worth a system call.
       chunks_.push_back({PageBuffer(kChunkSize * sizeof(Record), !chunks_.empty())});
+      if (chunks_.size() > 1) {
+        populate_pages(chunks_.back().buffer.get_data(), kChunkSize * sizeof(Record));
+      }
       chunk_origins_.back() =
           ChunkOrigin{reinterpret_cast<std::uintptr_t>(chunks_.back().buffer.get_data()) -
                       (chunks_.size() - 1) * kChunkSize * sizeof(Record)};
