@@ -14,7 +14,7 @@ MasterLockIndex LockQueues::create_lock(PoolIndex resource, MemberId owner, Lock
 void LockQueues::destroy_lock(QueueHeads& heads, MasterLockIndex lock) {
   withdraw_request(heads, lock);
   if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
-    heads.holders[get_mode_index(*held_mode)].erase(locks_, lock);
+    holders_.remove_holder(heads, lock, *held_mode);
   }
   locks_.free(lock);
 }
@@ -24,7 +24,7 @@ void LockQueues::withdraw_request(QueueHeads& heads, MasterLockIndex lock) {
   if (pending == 0) {
     return;
   }
-  Contention& contention = contentions_[heads.contention];
+  Contention& contention = get_contention(heads);
   const std::size_t mode_index = get_mode_index(requests_[pending].request.mode);
   if (requests_[pending].is_suspended) {
     contention.suspended.erase(requests_, pending);
@@ -41,7 +41,8 @@ void LockQueues::withdraw_request(QueueHeads& heads, MasterLockIndex lock) {
   requests_.free(pending);
   if (contention.converting.is_empty() && contention.waiting.is_empty() &&
       contention.deferred.is_empty() && contention.suspended.is_empty()) {
-    contentions_.free(std::exchange(heads.contention, 0));
+    contentions_.free(holders_.get_contention(heads));
+    holders_.set_contention(heads, 0);
   }
 }
 
@@ -61,7 +62,7 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   INTERLOCK_CHECK(locks_[lock].held_mode || !is_queued(lock), "lock={} is still waiting", lock);
   MasterLock& record = locks_[lock];
   if (record.held_mode) {
-    heads.holders[get_mode_index(*record.held_mode)].erase(locks_, lock);
+    holders_.remove_holder(heads, lock, *record.held_mode);
   }
   if (record.held_mode != mode) {
     record.notified_modes = 0;
@@ -69,27 +70,7 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   record.held_mode = mode;
   record.is_revocable = is_revocable;
   record.prefix_notified_mode_index = 0;
-  auto& holders = heads.holders[get_mode_index(mode)];
-  if (is_revocable) {
-    holders.push_front(locks_, lock);
-  } else {
-    holders.push_back(locks_, lock);
-  }
-}
-
-ModeMask LockQueues::get_held_modes(const QueueHeads& heads) {
-  // Most resources have holders in no mode, or only in EX.
-  PoolIndex lower_mode_fronts = 0;
-  for (std::size_t index = 0; index < get_mode_index(Mode::EX); ++index) {
-    lower_mode_fronts |= heads.holders[index].get_front();
-  }
-  ModeMask modes = heads.holders[get_mode_index(Mode::EX)].is_empty() ? 0 : get_mode_bit(Mode::EX);
-  if (lower_mode_fronts != 0) {
-    for (std::size_t index = 0; index < get_mode_index(Mode::EX); ++index) {
-      modes |= (heads.holders[index].is_empty() ? 0U : 1U) << index;
-    }
-  }
-  return modes;
+  holders_.add_holder(heads, lock, mode, is_revocable);
 }
 
 ModeMask LockQueues::get_counted_modes(const ModeCounts& counts) {
@@ -101,7 +82,7 @@ ModeMask LockQueues::get_counted_modes(const ModeCounts& counts) {
 }
 
 ModeMask LockQueues::get_pending_modes(const QueueHeads& heads) const {
-  return has_requests(heads) ? get_counted_modes(contentions_[heads.contention].pending_counts) : 0;
+  return has_requests(heads) ? get_counted_modes(get_contention(heads).pending_counts) : 0;
 }
 
 bool LockQueues::is_compatible_with_others(const QueueHeads& heads, MasterLockIndex lock,
@@ -130,7 +111,7 @@ bool LockQueues::can_grant(const QueueHeads& heads, MasterLockIndex lock, Mode m
     return true;
   }
   if (has_requests(heads)) {
-    const Contention& contention = contentions_[heads.contention];
+    const Contention& contention = get_contention(heads);
     if (held_mode ? !contention.converting.is_empty()
                   : contention.blocks_new_request(mode, sequence != 0 ? sequence : UINT64_MAX)) {
       return false;
@@ -143,7 +124,7 @@ bool LockQueues::can_grant(const QueueHeads& heads, MasterLockIndex lock, Mode m
 bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, Mode mode) const {
   bool has_conflict = false;
   visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
-    const PoolIndex last = heads.holders[get_mode_index(held_mode)].get_back(locks_);
+    const PoolIndex last = holders_.get_holders(heads, held_mode).get_back(locks_);
     has_conflict = has_conflict || !locks_[last].is_revocable;
   });
   return has_conflict;
@@ -152,7 +133,7 @@ bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, Mode mode) co
 std::uint64_t LockQueues::find_first_sequence(const QueueHeads& heads, bool is_conversion,
                                               ModeMask modes) const {
   if (has_requests(heads)) {
-    const Contention& contention = contentions_[heads.contention];
+    const Contention& contention = get_contention(heads);
     const RequestList& queue = is_conversion ? contention.converting : contention.waiting;
     for (PoolIndex index = queue.get_front(); index != 0;
          index = queue.get_next(requests_, index)) {
@@ -166,7 +147,8 @@ std::uint64_t LockQueues::find_first_sequence(const QueueHeads& heads, bool is_c
 
 bool LockQueues::has_revocable_lock(const QueueHeads& heads, ModeMask modes) const {
   for (modes &= get_held_modes(heads); modes != 0; modes &= modes - 1) {
-    const PoolIndex first = heads.holders[std::countr_zero(modes)].get_front();
+    const PoolIndex first =
+        holders_.get_holders(heads, kAllModes[std::countr_zero(modes)]).get_front();
     if (first != 0 && locks_[first].is_revocable) {
       return true;
     }
@@ -193,9 +175,9 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
                                      std::uint64_t sequence) {
   INTERLOCK_CHECK(locks_[lock].request == 0, "lock={} already has a request", lock);
   if (!has_requests(heads)) {
-    heads.contention = contentions_.allocate();
+    holders_.set_contention(heads, contentions_.allocate());
   }
-  Contention& contention = contentions_[heads.contention];
+  Contention& contention = get_contention(heads);
   const PoolIndex pending = requests_.allocate();
   const Mode combined_mode = combine_modes(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
   requests_[pending] = {
@@ -225,7 +207,7 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   const Mode combined_mode = requests_[pending].combined_mode;
   INTERLOCK_CHECK(!has_revocable_lock(heads, get_recalled_modes(get_mode_bit(combined_mode))),
                   "a local grant could overtake the queued request of lock={}", lock);
-  const Contention& contention = contentions_[heads.contention];
+  const Contention& contention = get_contention(heads);
   report_queued(contention, pending);
   notify_blockers_of_new_request(heads, lock, request.mode);
   report_conversion_deadlock(contention, pending);
@@ -250,7 +232,7 @@ void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIn
   PendingRequest& pending = requests_[locks_[lock].request];
   INTERLOCK_CHECK(pending.request.has_flag(kBehindWrites) && pending.request.mode == request.mode,
                   "lock={} mode={}", lock, get_mode_name(request.mode));
-  ModeCounts& counts = contentions_[heads.contention].pending_counts;
+  ModeCounts& counts = get_contention(heads).pending_counts;
   --counts[get_mode_index(pending.combined_mode)];
   pending.combined_mode = combine_modes(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
   ++counts[get_mode_index(pending.combined_mode)];
@@ -258,12 +240,12 @@ void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIn
 }
 
 [[gnu::noinline]] void LockQueues::report_position(const QueueHeads& heads, PoolIndex lock) {
-  report_queued(contentions_[heads.contention], locks_[lock].request);
-  report_conversion_deadlock(contentions_[heads.contention], locks_[lock].request);
+  report_queued(get_contention(heads), locks_[lock].request);
+  report_conversion_deadlock(get_contention(heads), locks_[lock].request);
 }
 
 void LockQueues::notify_blockers_of_new_request(QueueHeads& heads, PoolIndex lock, Mode mode) {
-  const Contention& contention = contentions_[heads.contention];
+  const Contention& contention = get_contention(heads);
   const std::size_t mode_index = get_mode_index(mode);
   const std::uint32_t same_mode_count =
       contention.converting_counts[mode_index] + contention.waiting_counts[mode_index];
@@ -300,7 +282,7 @@ std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_coun
                                        ModeMask excluded_modes) {
   std::uint32_t count = 0;
   for (; count < max_count && has_requests(heads); ++count) {
-    const PoolIndex front = find_next_request(contentions_[heads.contention]);
+    const PoolIndex front = find_next_request(get_contention(heads));
     if (front == 0 || (excluded_modes & kUnknownRequest) != 0) {
       break;
     }
@@ -320,7 +302,7 @@ ModeMask LockQueues::take_pending_notices(const QueueHeads& heads, MasterLockInd
   if (!has_requests(heads) || !record.held_mode || record.is_revocable) {
     return 0;
   }
-  const Contention& contention = contentions_[heads.contention];
+  const Contention& contention = get_contention(heads);
   const bool is_converting = is_queued(lock);
   ModeMask blocked_modes = 0;
   for (std::size_t index = kModeCount - 1; index != 0; --index) {
@@ -352,10 +334,10 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
   };
   visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
     visit_revocable(heads, get_mode_bit(held_mode), notify_blocker);
-    IndexList<MasterLock>& holders = heads.holders[get_mode_index(held_mode)];
     if (locks_[requester].held_mode == held_mode && !locks_[requester].is_revocable) {
       force_held_mode(heads, requester, held_mode);  // Moves it behind the notified prefix.
     }
+    const IndexList<MasterLock> holders = holders_.get_holders(heads, held_mode);
     PoolIndex first_unvisited = 0;
     for (PoolIndex lock = holders.get_back(locks_);
          first_unvisited != holders.get_front() && !locks_[lock].is_revocable &&
@@ -376,7 +358,7 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
   const PoolIndex pending = insert_request(heads, lock, request, 0);
   requests_[pending].deferred_sequence = sequence != 0 ? sequence : ++last_sequence_;
   if (can_wait(lock, request)) {
-    Contention& contention = contentions_[heads.contention];
+    Contention& contention = get_contention(heads);
     (locks_[lock].held_mode ? contention.deferred_conversion_modes
                             : contention.deferred_new_modes) |= get_mode_bit(request.mode);
   }
@@ -391,7 +373,7 @@ bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
 [[gnu::noinline]] void LockQueues::suspend_request(QueueHeads& heads, PoolIndex lock,
                                                    ModeRequest request) {
   defer_request(heads, lock, request);
-  suspend_deferred(contentions_[heads.contention], locks_[lock].request);
+  suspend_deferred(get_contention(heads), locks_[lock].request);
 }
 
 void LockQueues::suspend_deferred(Contention& contention, PoolIndex pending) {
@@ -403,7 +385,7 @@ void LockQueues::suspend_deferred(Contention& contention, PoolIndex pending) {
 bool LockQueues::is_new_request_blocked(const QueueHeads& heads, Mode mode,
                                         std::uint64_t sequence) const {
   return (get_held_modes(heads) & get_conflict_mask(mode)) != 0 ||
-         contentions_[heads.contention].blocks_new_request(mode, sequence);
+         get_contention(heads).blocks_new_request(mode, sequence);
 }
 
 std::vector<PendingRequest> LockQueues::copy_requests(const RequestList& queue) const {
@@ -420,14 +402,14 @@ void LockQueues::enqueue_at_deferred_sequence(QueueHeads& heads, const PendingRe
 bool LockQueues::enqueue_blocked_suspended(QueueHeads& heads) {
   const auto has_blocked_request = [&](Mode mode) {
     const std::uint64_t sequence =
-        contentions_[heads.contention].last_suspended_sequences[get_mode_index(mode)];
+        get_contention(heads).last_suspended_sequences[get_mode_index(mode)];
     return sequence != 0 && is_new_request_blocked(heads, mode, sequence);
   };
   if (std::ranges::none_of(kAllModes, has_blocked_request)) {
     return false;
   }
-  contentions_[heads.contention].last_suspended_sequences = {};
-  for (const PendingRequest& pending : copy_requests(contentions_[heads.contention].suspended)) {
+  get_contention(heads).last_suspended_sequences = {};
+  for (const PendingRequest& pending : copy_requests(get_contention(heads).suspended)) {
     if (can_wait(pending.lock, pending.request)) {
       enqueue_or_suspend(heads, pending);
     }
@@ -439,7 +421,7 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
   if (is_new_request_blocked(heads, pending.request.mode, pending.deferred_sequence)) {
     return enqueue_at_deferred_sequence(heads, pending);
   }
-  Contention& contention = contentions_[heads.contention];
+  Contention& contention = get_contention(heads);
   std::uint64_t& last_sequence =
       contention.last_suspended_sequences[get_mode_index(pending.request.mode)];
   last_sequence = std::max(last_sequence, pending.deferred_sequence);
@@ -452,7 +434,7 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
 [[gnu::noinline]] void LockQueues::enqueue_blocked_deferred(QueueHeads& heads) {
   // Each round may block further requests.
   while (has_requests(heads)) {
-    Contention& contention = contentions_[heads.contention];
+    Contention& contention = get_contention(heads);
     // Conversions keep their order whatever their modes.
     ModeMask affected_modes = contention.get_queued_modes() != 0 ? kAllModesMask : 0;
     visit_modes(get_held_modes(heads),
@@ -471,7 +453,7 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
       const bool is_conversion = locks_[pending.lock].held_mode.has_value();
       if (!can_wait(pending.lock, pending.request)) {
         // Otherwise each later request would copy it again.
-        suspend_deferred(contentions_[heads.contention], locks_[pending.lock].request);
+        suspend_deferred(get_contention(heads), locks_[pending.lock].request);
       } else if (((is_conversion ? conversion_modes : new_modes) &
                   get_mode_bit(pending.request.mode)) != 0) {
         is_conversion ? enqueue_at_deferred_sequence(heads, pending)
@@ -490,6 +472,7 @@ void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest 
 
 void LockQueues::clear() {
   locks_.clear();
+  holders_.clear();
   requests_.clear();
   contentions_.clear();
 }
@@ -509,7 +492,7 @@ void LockQueues::sort_queue(RequestList& queue) {
 
 // Needs sorted queues. Otherwise grant_queued() would let a waiter overtake a deferred request.
 void LockQueues::decide_requests_ahead_of_waiters(QueueHeads& heads, ModeMask excluded_modes) {
-  const Contention& contention = contentions_[heads.contention];
+  const Contention& contention = get_contention(heads);
   if (contention.waiting.is_empty()) {
     return;
   }
@@ -537,21 +520,21 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
   if (!has_requests(heads)) {
     return;
   }
-  sort_queue(contentions_[heads.contention].waiting);
-  while (const PoolIndex pending = contentions_[heads.contention].suspended.get_front()) {
-    contentions_[heads.contention].suspended.erase(requests_, pending);
-    contentions_[heads.contention].deferred.push_back(requests_, pending);
+  sort_queue(get_contention(heads).waiting);
+  while (const PoolIndex pending = get_contention(heads).suspended.get_front()) {
+    get_contention(heads).suspended.erase(requests_, pending);
+    get_contention(heads).deferred.push_back(requests_, pending);
     requests_[pending].is_suspended = false;
   }
-  sort_queue(contentions_[heads.contention].deferred);
+  sort_queue(get_contention(heads).deferred);
   decide_requests_ahead_of_waiters(heads, excluded_modes);
-  sort_queue(contentions_[heads.contention].converting);
-  sort_queue(contentions_[heads.contention].waiting);
+  sort_queue(get_contention(heads).converting);
+  sort_queue(get_contention(heads).waiting);
   grant_queued(heads, UINT32_MAX, excluded_modes);
   if (!has_requests(heads)) {
     return;
   }
-  const Contention& contention = contentions_[heads.contention];
+  const Contention& contention = get_contention(heads);
   const auto report = [&](PoolIndex pending) { report_queued(contention, pending); };
   contention.converting.visit_all(requests_, report);
   contention.waiting.visit_all(requests_, report);

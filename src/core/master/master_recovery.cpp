@@ -90,10 +90,10 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
     throw ProtocolError("a restored lock contradicts the queues of its resource");
   }
   if (message.value) {
-    if (resource.value == StoredValue::invalid) {
+    if (!get_value(resource)) {
       recall_locks(resource, kAllModesMask);  // Their owners hand out invalid copies.
     }
-    values_.assign(resource.value, message.value);
+    set_value(resource, message.value);
   }
   context_.statistics.rebuilt_resource_count += resource.has_restored_lock ? 0 : 1;
   resource.has_restored_lock = true;
@@ -167,7 +167,7 @@ void Master::invalidate_departed_write(PoolIndex lock) {
   if (can_write_value(record.held_mode.value_or(Mode::NL)) && !record.has_invalidated_value &&
       !context_.view.contains(record.owner)) {
     record.has_invalidated_value = true;
-    values_.clear(resources_[record.resource].value);
+    set_value(resources_[record.resource], std::nullopt);
   }
 }
 
@@ -288,7 +288,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
     queues_.visit_holders(resource.queues, kWriterModes,
                           [this](PoolIndex holder) { invalidate_departed_write(holder); });
     if (can_write_value(request.mode) && !has_replaced_lock) {
-      values_.clear(resource.value);
+      set_value(resource, std::nullopt);
     }
     queues_.force_held_mode(resource.queues, lock, request.mode);
     queues_.grant_request(resource.queues, lock, request);
@@ -313,13 +313,12 @@ bool Master::relinquish_resource(PoolIndex resource_index) {
   if (queues_.find_holder(resource.queues, kAllModesMask, must_stay) != 0) {
     return false;
   }
-  for (const IndexList<MasterLock>& holders : resource.queues.holders) {
-    while (const PoolIndex lock = holders.get_front()) {
-      context_.send(queues_.get_lock(lock).owner, UnbindMessage{queues_.get_lock(lock).id});
-      destroy_lock(lock);
-    }
+  while (const PoolIndex lock = queues_.find_holder(resource.queues, kAllModesMask,
+                                                    [](const MasterLock&) { return true; })) {
+    context_.send(queues_.get_lock(lock).owner, UnbindMessage{queues_.get_lock(lock).id});
+    destroy_lock(lock);
   }
-  values_.clear(resource.value);
+  set_value(resource, std::nullopt);
   resources_.erase_unregistered(resource_index);
   return true;
 }

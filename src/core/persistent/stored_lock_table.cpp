@@ -257,7 +257,7 @@ void StoredLockTable::store_state(PoolIndex lock, const StoredLockState& state) 
   record.is_unconfirmed = state.is_unconfirmed ? 1 : 0;
 }
 
-void StoredLockTable::assign_text(StoredName& text, std::string_view bytes) {
+void StoredLockTable::assign_text(WideStoredName& text, std::string_view bytes) {
   text_size_ = text_size_ - text.get_view().size() + bytes.size();
   texts_.clear(text);
   texts_.assign(text, bytes);

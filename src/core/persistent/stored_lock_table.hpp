@@ -112,7 +112,7 @@ class StoredLockTable {
     ListLinks links;      // In its group.
     ListLinks key_links;  // By name and mode.
     Annotation annotation;
-    StoredName name;
+    WideStoredName name;
   };
   static_assert(sizeof(LockRecord) == 72);
 
@@ -122,8 +122,8 @@ class StoredLockTable {
     ListLinks key_links;  // By transaction, if it is defined.
     IndexList<LockRecord> locks;
     std::uint32_t lock_count = 0;
-    StoredName label;
-    StoredName global_id;
+    WideStoredName label;
+    WideStoredName global_id;
     bool is_defined = false;
   };
 
@@ -134,7 +134,7 @@ class StoredLockTable {
   void link_group(PoolIndex lock, PoolIndex group);
   void unlink_group(PoolIndex lock);
   void store_state(PoolIndex lock, const StoredLockState& state);
-  void assign_text(StoredName& text, std::string_view bytes);
+  void assign_text(WideStoredName& text, std::string_view bytes);
 
   Pool<LockRecord> locks_;
   Pool<GroupRecord> groups_;
