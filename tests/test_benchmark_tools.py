@@ -110,3 +110,11 @@ def test_benchmark_of_prepared_transactions_runs_every_phase(options):
          "--duration", "0.3", "--settle", "0", *options]))
     assert report["lock_count"] == 3000
     assert report["prepare"]["p99_ms"] > 0 and report["cold_start"]["every_node_grants_ms"] > 0
+
+
+@pytest.mark.parametrize("options", [[], ["--locks-per-transaction", "500"]])
+def test_load_benchmark_runs_every_phase(options):
+    report = json.loads(subprocess.check_output(
+        [BINARY.with_name("load_benchmark"), "--nodes", "3", "--locks", "3000", *options]))
+    assert report["lock_count"] == 3000
+    assert all(report[phase]["max_step_us"] > 0 for phase in ("load", "convert", "release"))

@@ -7,3 +7,4 @@ interlock_add_component(client
   LIBRARIES interlock_protocol interlock_session)
 
 interlock_add_test(event_buffer SOURCES event_buffer_test.cpp overload_detector_test.cpp LIBRARIES interlock_client)
+interlock_add_test(lock_state_table SOURCES lock_state_table_test.cpp LIBRARIES interlock_client)

@@ -57,8 +57,10 @@ class HandleTable {
   // A record has no space for the whole handle of `transaction`, which may be 0. Call this for each
   // new lock, before its record can get the state `lock`.
   void store_owner(Handle lock, Handle transaction) {
-    get_generations(lock).store(combine_generations(lock, get_handle_generation(transaction)),
-                                std::memory_order_release);
+    if (transaction != 0) {
+      get_generations(lock).store(combine_generations(lock, get_handle_generation(transaction)),
+                                  std::memory_order_release);
+    }
   }
   // Whether the transaction of `lock`, which has `record`, is still running, if it has one.
   bool has_live_owner(Handle lock, HandleRecord record) {

@@ -37,11 +37,13 @@ std::optional<LockState> load_state(Client& client, LockId lock) {
   return copy;
 }
 
-void start_request(Client& client, LockState& state, LockRequestRecord& request) {
+// `cancel_count` is as in LockState.
+void start_request(Client& client, LockState& state, LockRequestRecord& request,
+                   std::uint64_t cancel_count) {
   request.number = ++state.request_number;
   request.prior_fencing_token = state.fencing_token;
   state.phase = RequestPhase::submitting;
-  state.cancel_count = request.limit.cancel_count;
+  state.cancel_count = request.raises_mode() ? cancel_count : 0;
   state.is_explicit = request.kind == RequestKind::conversion;
   state.is_cancellable = request.raises_mode();
   if (request.lowers_mode()) {
@@ -122,6 +124,8 @@ Status refresh_state(ClientSession& session, LockId lock, const RequestLimit& li
 ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
                                      const RequestOptions& options) {
   ConversionCheck check = ConversionCheck::unknown_lock;
+  const bool has_earlier_cancel =
+      request.limit.cancel_count != 0 && RequestLimit().is_cancelled(client, request.lock);
   client.get_lock_states().update_state(request.lock, [&](LockState& state) {
     LockRequestRecord candidate = request;
     candidate.prior_mode = state.mode;
@@ -141,7 +145,7 @@ ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
       if (request.lowers_mode() && !options.timeout) {
         request.limit.deadline = kNever;  // It waits for no holder, so it has no default timeout.
       }
-      start_request(client, state, request);
+      start_request(client, state, request, has_earlier_cancel ? request.limit.cancel_count : 0);
     }
   });
   return check;
@@ -237,7 +241,7 @@ std::optional<LockRequestRecord> begin_rollback(ClientSession& session, const Ho
                .prior_mode = state.mode,
                .limit = {.cancel_count = client.get_cancels().get_cancel_count()}};
     if (request->lowers_mode()) {
-      start_request(client, state, *request);
+      start_request(client, state, *request, 0);
     }
   });
   return request;

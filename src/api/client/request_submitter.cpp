@@ -89,7 +89,7 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
 }
 
 LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode) {
-  session_.get_client().get_lock_states().add_lock(lock);
+  session_.get_client().get_lock_states().add_lock(lock, transaction_ != nullptr);
   return {.lock = LockId{lock},
           .mode = mode,
           .is_adoption = operation_.is_adoption(),
