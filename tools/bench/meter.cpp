@@ -55,13 +55,18 @@ void Meter::record_latency(const Script& script, std::uint32_t step_index, Monot
   if (script.category == Category::main) {
     results_.max_request_delay = std::max(results_.max_request_delay, latency);
   }
+  const bool is_conflict_free = step_index < script.conflict_free_step_count;
+  if (IntervalResults* interval = find_interval_results(call_time);
+      interval != nullptr && is_conflict_free && now < survival_.end) {
+    interval->conflict_free_request_latency.record_duration(latency);
+  }
   if (!survival_.contains(now)) {
     return;
   }
   if (script.category == Category::main) {
     results_.survivor_request_latency.record_duration(latency);
   }
-  if (step_index < script.conflict_free_step_count) {
+  if (is_conflict_free) {
     results_.conflict_free_request_latency.record_duration(latency);
   }
 }

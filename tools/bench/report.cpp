@@ -210,6 +210,9 @@ void add_timeline(json& report, const Plan& plan, const Results& results) {
         {"commits_per_s",
          divide_or_null(each.commit_count, get_seconds(std::min(interval, length - start)))},
         {"lock_time_p99_us", express_duration(each.lock_time.get_quantile(0.99), 1us)},
+        {"conflict_free_request_latency_us",
+         {{"p90", express_duration(each.conflict_free_request_latency.get_quantile(0.9), 1us)},
+          {"max", express_duration(each.conflict_free_request_latency.get_quantile(1), 1us)}}},
         {"lock_seconds", express_duration(each.total_lock_time, 1s)},
     });
   }

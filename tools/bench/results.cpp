@@ -47,6 +47,7 @@ void PhaseResults::merge_results(const PhaseResults& other) {
 void IntervalResults::merge_results(const IntervalResults& other) {
   commit_count += other.commit_count;
   total_lock_time += other.total_lock_time;
+  conflict_free_request_latency.merge_samples(other.conflict_free_request_latency);
   lock_time.merge_samples(other.lock_time);
 }
 

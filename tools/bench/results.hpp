@@ -43,6 +43,7 @@ struct IntervalResults {
   // By intended start, on the survivors.
   Duration total_lock_time{};
   CoarseHistogram lock_time;
+  CoarseHistogram conflict_free_request_latency;  // By the time of the call, on the survivors.
 
   void merge_results(const IntervalResults& other);
 };
