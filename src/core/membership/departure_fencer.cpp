@@ -12,6 +12,11 @@ Duration get_lease_wait(const Departure& departure) {
   return add_drift_allowance(departure.lease_period);
 }
 
+Duration get_remaining_wait(const Departure& departure, std::optional<Duration> renewal_age) {
+  const Duration wait = departure.is_graceful ? Duration() : get_lease_wait(departure);
+  return wait - std::clamp(renewal_age.value_or(Duration()), Duration(), wait);
+}
+
 }  // namespace
 
 void DepartureFencer::set_departures(MonotonicTime now, const MembershipRecord& record) {
@@ -51,6 +56,7 @@ void DepartureFencer::send_fences(MonotonicTime now) {
 }
 
 std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId target,
+                                                    std::optional<Duration> renewal_age,
                                                     std::uint64_t disk_revision) {
   std::vector<MemberId> evicted_members;
   for (Entry& entry : entries_) {
@@ -58,18 +64,17 @@ std::vector<MemberId> DepartureFencer::record_fence(MonotonicTime now, MemberId 
     if (get_node(member) != get_node(target) || member > target || entry.fence_time != kNever) {
       continue;
     }
+    const MonotonicTime lease_expiry = now + get_remaining_wait(entry.departure, renewal_age);
     if (!entry.storage_fence.is_durable) {
-      entry.storage_fence = {
-          true, now + (entry.departure.is_graceful ? Duration() : get_lease_wait(entry.departure))};
+      entry.storage_fence = {true, lease_expiry};
     }
     if (entry.awaits_agent) {
       continue;
     }
     entry.fence_time = now;
-    entry.expiry_time = now;
+    entry.expiry_time = lease_expiry;
     if (!entry.departure.is_graceful) {
-      entry.expiry_time += get_lease_wait(entry.departure);
-      if (heartbeats_.get_last_renewal(get_node(member)).member == member) {
+      if (!renewal_age && heartbeats_.get_last_renewal(get_node(member)).member == member) {
         entry.read_request_id = channel_.send_request(
             now, {.operation = ControlOperation::read_heartbeats}, disk_revision);
       }

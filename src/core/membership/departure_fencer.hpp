@@ -1,6 +1,7 @@
 // Fences each departure, and waits out its lease.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "membership/control_channel.hpp"
@@ -20,7 +21,7 @@ struct StorageFence {
 // A lease counts from the sending of a renewal, which precedes every read that returns it. So if a
 // read that is sent after the fence's reply finds a renewal that an earlier read had returned, that
 // renewal is the last, and the lease wait counts from the reply to the earlier read. Otherwise it
-// counts from the fence's reply.
+// counts from the fence's reply. Voters report ControlReply::renewal_age, which replaces that read.
 //
 // While a departure awaits its fence agent, the disk fences it, but that does not count yet.
 class DepartureFencer {
@@ -35,6 +36,7 @@ class DepartureFencer {
   // Returns the departures that are fenced only now, and are not graceful.
   // `disk_revision` is the revision that the disk is known to have reached.
   std::vector<MemberId> record_fence(MonotonicTime now, MemberId target,
+                                     std::optional<Duration> renewal_age,
                                      std::uint64_t disk_revision);
   void record_fence_failure(MonotonicTime now, MemberId target);
   // Takes each reply to read_heartbeats.

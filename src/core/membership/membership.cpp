@@ -292,12 +292,12 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
     }
     lease_.record_renewal(now, request.send_time);
   } else if (request.operation == ControlOperation::fence) {
-    for (const MemberId member :
-         fencer_.record_fence(now, request.target, replica_.get_disk_revision())) {
+    for (const MemberId member : fencer_.record_fence(now, request.target, reply.renewal_age,
+                                                      replica_.get_disk_revision())) {
       listener_.handle_member_fenced(member);
     }
   } else {
-    replica_.observe_disk_revision(request, reply.revision);
+    replica_.observe_disk_revision(request, reply);
     if (request.operation == ControlOperation::read_heartbeats) {
       receive_heartbeats(now, request.send_time, reply);
     } else if (replica_.receive_stored_record(reply)) {

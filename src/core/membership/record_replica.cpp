@@ -37,7 +37,9 @@ void RecordReplica::record_reply(MonotonicTime now, const ControlReply& reply) {
   }
 }
 
-void RecordReplica::observe_disk_revision(const PendingControl& request, std::uint64_t revision) {
+void RecordReplica::observe_disk_revision(const PendingControl& request,
+                                          const ControlReply& reply) {
+  const std::uint64_t revision = reply.revision;
   if (revision < request.minimum_revision) {
     throw WrongDiskError(
         fmt::format("the shared disk {}: its membership record has revision {}, but this node has "
@@ -45,7 +47,12 @@ void RecordReplica::observe_disk_revision(const PendingControl& request, std::ui
                     revision == 0 ? "is empty" : "is older than this node's view", revision,
                     request.minimum_revision));
   }
-  disk_revision_ = std::max(disk_revision_, revision);
+  // A read of the record competes with a swap in progress, so it awaits a second such reply.
+  is_swap_unfinished_ = !reply.is_revision_committed && revision == uncommitted_revision_;
+  uncommitted_revision_ = reply.is_revision_committed ? 0 : revision;
+  if (reply.is_revision_committed) {
+    disk_revision_ = std::max(disk_revision_, revision);
+  }
   // A much later request has overtaken the awaited one, whose reply is probably lost. If that was
   // this node's join, the members are already waiting for its heartbeat.
   if (revision > revision_ &&
@@ -96,7 +103,8 @@ bool RecordReplica::synchronize_record(MonotonicTime now) {
   if (now < next_request_time_) {
     return false;
   }
-  const bool is_current = is_complete_ && revision_ == disk_revision_;
+  const bool is_current = is_complete_ && revision_ == disk_revision_ &&
+                          !(is_swap_unfinished_ && uncommitted_revision_ > revision_);
   if (!is_current) {
     send_request(now, {.operation = ControlOperation::read_record});
   }

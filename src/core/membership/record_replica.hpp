@@ -25,8 +25,8 @@ class RecordReplica {
 
   // Takes every reply of the disk, to learn when the awaited operation has ended.
   void record_reply(MonotonicTime now, const ControlReply& reply);
-  // The disk answered `request` with `revision`. Throws WrongDiskError.
-  void observe_disk_revision(const PendingControl& request, std::uint64_t revision);
+  // The disk answered `request` with a revision. Throws WrongDiskError.
+  void observe_disk_revision(const PendingControl& request, const ControlReply& reply);
   // Both return whether get_record() has a new revision, and throw WrongDiskError.
   bool receive_stored_record(const ControlReply& reply);
   bool receive_announcement(std::string_view payload);  // Also throws ProtocolError.
@@ -52,7 +52,9 @@ class RecordReplica {
   MembershipRecord record_;
   std::uint64_t revision_ = 0;
   std::uint64_t disk_revision_;
-  bool is_complete_ = false;  // record_ came from the disk, so it has its events.
+  bool is_complete_ = false;                // record_ came from the disk, so it has its events.
+  std::uint64_t uncommitted_revision_ = 0;  // Of the last reply, or 0 if that was committed.
+  bool is_swap_unfinished_ = false;         // Two successive replies had uncommitted_revision_.
   std::uint64_t awaited_request_id_ = 0;
   MonotonicTime last_request_time_;
   MonotonicTime next_request_time_;

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/member_id.hpp"
+#include "base/time.hpp"
 
 namespace interlock {
 
@@ -56,6 +58,13 @@ struct ControlReply {
   std::uint64_t revision = 0;
   std::string bytes;
   std::vector<std::string> heartbeats;  // kMaxNodeCount slots, empty where never written.
+  // Of read_heartbeats. If false, `revision` is an upper bound on the committed revision, and may
+  // yet be lost. A read_record decides that.
+  bool is_revision_committed = true;
+  // Of a fence. Every heartbeat of the target's node that got or will get `ok`, up to the target's
+  // incarnation, was sent at least this long before the reply. Without it, read_heartbeats must
+  // return the last heartbeat that was accepted, which slots merged from several voters do not.
+  std::optional<Duration> renewal_age;
 };
 
 }  // namespace interlock
