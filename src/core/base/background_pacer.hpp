@@ -1,9 +1,7 @@
 // Limits the share of the engine's time that work takes for which no request waits.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <utility>
 
 #include "base/time.hpp"
 
@@ -18,20 +16,19 @@ class BackgroundPacer {
     return request_count != request_count_ ? slice_time_ + kInterval : slice_time_;
   }
 
-  // Returns the number of slices that are due, and records them as run.
+  // Returns 1 if a slice is due, and then records it as run. A late call gets no second one,
+  // since it shows that the engine has no time to spare.
   int take_slices(MonotonicTime now, std::uint64_t request_count) {
     if (now < get_next_time(request_count)) {
       return 0;
     }
     request_count_ = request_count;
-    const Duration delay = now - std::exchange(slice_time_, now);
-    return static_cast<int>(std::clamp<Duration::rep>(delay / kInterval, 1, kMaxSliceCount));
+    slice_time_ = now;
+    return 1;
   }
 
  private:
-  static constexpr Duration kInterval = std::chrono::microseconds(250);
-  // A slow event loop catches up with this many slices per iteration.
-  static constexpr Duration::rep kMaxSliceCount = 4;
+  static constexpr Duration kInterval = std::chrono::microseconds(125);
 
   MonotonicTime slice_time_;
   std::uint64_t request_count_ = 0;

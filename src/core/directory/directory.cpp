@@ -7,6 +7,12 @@
 namespace interlock {
 namespace {
 
+const std::vector<ShardId>& get_incomplete_shards(const WitnessedMasters& masters, NodeId node) {
+  static const std::vector<ShardId> kNoShards;
+  const auto shards = masters.incomplete_shards.find(node);
+  return shards != masters.incomplete_shards.end() ? shards->second : kNoShards;
+}
+
 // `shard` is absent for the resources that `node` mastered outside its own shards.
 Coverage make_coverage(const View& previous_view, const WitnessedMasters& masters, NodeId node,
                        std::optional<ShardId> shard) {
@@ -76,7 +82,7 @@ std::vector<ShardId> Directory::install_view(const View& previous_view,
       former_masters_.emplace(
           make_member_id(node, previous_view.role_epochs[node]),
           FormerMaster{make_coverage(previous_view, masters, node, std::nullopt),
-                       masters.incomplete_shards.at(node)});
+                       get_incomplete_shards(masters, node)});
     });
     may_have_orphaned_entries_ = true;
     is_registration_finished_ = false;
@@ -112,7 +118,7 @@ void Directory::reassign_shards(const View& previous_view, const WitnessedMaster
       const bool is_witnessed =
           is_only_loss && (masters.nodes & get_node_bit(previous_owner)) != 0 &&
           previous_map.find_successor(id, previous_owner) == local_node &&
-          !std::ranges::binary_search(masters.incomplete_shards.at(previous_owner), id);
+          !std::ranges::binary_search(get_incomplete_shards(masters, previous_owner), id);
       shard = {
           ShardState::registering, context_.view.epoch,
           is_witnessed ? make_coverage(previous_view, masters, previous_owner, id) : Coverage()};

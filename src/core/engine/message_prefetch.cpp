@@ -10,6 +10,10 @@ Field read_first_field(const Frame& frame) {
   return field;
 }
 
+bool is_routed(const Frame& frame) {
+  return frame.type == AcquireMessage::kType || frame.type == RestoreMessage::kType;
+}
+
 bool has_master_handle(const Frame& frame) {
   return frame.type == ReleaseMessage::kType || frame.type == UpdateMessage::kType;
 }
@@ -17,10 +21,11 @@ bool has_master_handle(const Frame& frame) {
 // A message leads to two records, of which the first has the index of the second. Returns
 // PrefetchedMessage::key.
 std::uint64_t prefetch_first_record(const ServingRoles& serving, const Frame& frame) {
-  if (frame.type == AcquireMessage::kType) {
+  if (is_routed(frame)) {
     const HashedName name(read_first_field<Route>(frame).name);
     serving.master.get_resources().prefetch_slot(name.hash);
     serving.directory.prefetch_entry(name);
+    serving.takeover.prefetch_records(name.hash);
     return name.hash;
   }
   if (has_master_handle(frame)) {
@@ -33,7 +38,7 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const Frame& fr
 
 void prefetch_second_record(const Master& master, const PrefetchedMessage& message) {
   const Pool<MasterLock>& locks = master.get_queues().get_locks();
-  if (message.frame.type == AcquireMessage::kType) {
+  if (is_routed(message.frame)) {
     master.get_resources().prefetch_record(message.key);
   } else if (has_master_handle(message.frame) && locks.contains(message.key)) {
     master.get_resources().get_records().prefetch_record(locks[message.key].resource);

@@ -9,7 +9,7 @@ namespace interlock {
 
 struct PrefetchedMessage {
   Frame frame;
-  // The hash of an AcquireMessage's name, or the handle of a ReleaseMessage or UpdateMessage.
+  // The hash of a routed message's name, or the handle of a ReleaseMessage or UpdateMessage.
   std::uint64_t key = 0;
 };
 

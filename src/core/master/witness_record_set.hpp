@@ -41,6 +41,7 @@ class WitnessRecordSet {
   // Visits the next `slot_count` slots. Returns false once no obsolete record remains.
   bool erase_obsolete_records(std::uint32_t slot_count);
 
+  void prefetch_slot(std::uint64_t name_hash) const { heads_.prefetch_slot(name_hash); }
   Bound get_bound(const HashedName& name) const;
   // Erases the records of `name`, and returns them.
   std::vector<WitnessRecord> take_records(const HashedName& name);

@@ -34,6 +34,8 @@ class Rebuild {
   void run_background_slice();
 
   bool is_complete() const { return step_ == Step::complete; }
+  // False once only background work remains, however long that takes.
+  bool may_delay_requests() const;
   // Whether every departure is repaired, and only the keeper's guards remain to be placed.
   bool awaits_only_guards() const;
   RebuildProgress get_progress() const;
@@ -60,8 +62,7 @@ class Rebuild {
     return context_.view.get_serving_nodes() | get_node_bit(context_.get_local_node());
   }
   bool can_restore_locks() const {
-    return step_ == Step::restoring_locks && restorer_.has_lost_locks() &&
-           !restorer_.is_window_full();
+    return step_ == Step::restoring_locks && restorer_.can_restore_lost_locks();
   }
   bool is_step_finished() const;
   void leave_step();

@@ -31,14 +31,14 @@ void RetainedLockReplicator::run_slice() {
     return;
   }
   if (lock_cursor_) {
-    lock_cursor_ =
-        run_sparse_scan(master_.get_queues().get_locks(), lock_cursor_, context_.slice_size,
-                        [this](PoolIndex lock) { return send_lock(lock); });
+    lock_cursor_ = run_sparse_scan(master_.get_queues().get_locks(), lock_cursor_,
+                                   context_.get_background_slice_size(),
+                                   [this](PoolIndex lock) { return send_lock(lock); });
     return;
   }
-  resource_cursor_ =
-      run_sparse_scan(master_.get_resources().get_records(), resource_cursor_, context_.slice_size,
-                      [this](PoolIndex resource) { return send_resource(resource); });
+  resource_cursor_ = run_sparse_scan(
+      master_.get_resources().get_records(), resource_cursor_, context_.get_background_slice_size(),
+      [this](PoolIndex resource) { return send_resource(resource); });
   if (!resource_cursor_) {
     finish_replication();
   }

@@ -6,8 +6,8 @@
 
 namespace interlock {
 
-// The cluster is degraded while a member is silent, a rebuild is incomplete or this node has no
-// lease. Once that has lasted kStallTimeout, delayed requests get the retryable error. With the
+// The cluster is degraded while a member is silent, a rebuild may delay requests or this node has
+// no lease. Once that has lasted kStallTimeout, delayed requests get the retryable error. With the
 // time to notice the silence, that is inside the promised 10 s from the failure.
 //
 // A request may also wait for a holder that the failure delays, through any number of transactions,
@@ -75,7 +75,7 @@ class StallMonitor {
     const NodeMask silent_nodes = membership_.get_silent_nodes(context_.now, silence_threshold);
     unusable_masters_ = context_.is_lease_valid() ? silent_nodes : context_.view.nodes;
     report_lasting_failure(silent_nodes, is_check_late);
-    if (unusable_masters_ == 0 && rebuild_.is_complete()) {
+    if (unusable_masters_ == 0 && !rebuild_.may_delay_requests()) {
       stalled_since_ = kNever;
       stalled_cursor_.reset();
       return;
@@ -115,7 +115,7 @@ class StallMonitor {
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
     const bool has_fault = check_for_missed_renewal() || silent_nodes != 0 || is_check_late ||
                            membership_.has_slow_demoted_member();
-    if (!has_fault && rebuild_.is_complete()) {
+    if (!has_fault && !rebuild_.may_delay_requests()) {
       if (context_.now >= failure_end_time_) {
         failure_start_time_ = kNever;
         has_failed_request_ = false;
