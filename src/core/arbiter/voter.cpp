@@ -1,0 +1,227 @@
+#include "arbiter/voter.hpp"
+
+#include <algorithm>
+
+namespace interlock::arbiter {
+
+Voter::Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint64_t token)
+    : id_(id),
+      run_{0, token},
+      stored_state_(std::move(stored_state)),
+      state_(stored_state_.value_or(VoterState())),
+      is_founded_(stored_state_.has_value()) {
+  begin_run(state_.runs[id_].counter);
+}
+
+void Voter::begin_run(std::uint64_t used_counter) {
+  run_.counter = used_counter + 1;
+  voting_version_ = kNoVersion;
+  peer_states_ = {};
+  first_answer_time_ = kNever;
+  next_peer_request_time_ = {};
+}
+
+void Voter::run_timers(MonotonicTime now) {
+  if (now < next_peer_request_time_) {
+    return;
+  }
+  next_peer_request_time_ = now + kPeerRequestInterval;
+  for (std::uint32_t peer = 0; peer < kVoterCount; ++peer) {
+    if (peer != id_ && voting_version_ != kNoVersion) {
+      output_.peer_requests.emplace_back(
+          peer, Request{.operation = Operation::announce_run, .ballot = state_.runs[peer]});
+    } else if (peer != id_ && !peer_states_[peer]) {
+      output_.peer_requests.emplace_back(
+          peer, Request{.operation = Operation::register_run, .voter_id = id_, .ballot = run_});
+    }
+  }
+}
+
+void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
+  const Ballot& registered_run = reply.state.runs[id_];
+  if (voting_version_ != kNoVersion || registered_run < run_) {
+    return;
+  }
+  if (registered_run > run_) {
+    begin_run(registered_run.counter);
+    return;
+  }
+  peer_states_.at(peer_id) = reply.state;
+  merge_peer_states();
+}
+
+void Voter::merge_peer_states() {
+  const auto peer_count =
+      std::ranges::count_if(peer_states_, &std::optional<VoterState>::has_value);
+  if (voting_version_ != kNoVersion || peer_count < (is_confirmed_ ? 1 : 2)) {
+    return;
+  }
+  Acceptor& acceptor = state_.acceptor;
+  bool has_copied_record = false;
+  for (const std::optional<VoterState>& peer : std::exchange(peer_states_, {})) {
+    if (!peer) {
+      continue;
+    }
+    for (std::uint32_t id = 0; id < kVoterCount; ++id) {
+      state_.runs[id] = std::max(state_.runs[id], peer->runs[id]);
+    }
+    add_fences(peer->fences);
+    acceptor.promise = std::max(acceptor.promise, peer->acceptor.promise);
+    if (peer->acceptor.accepted_ballot > acceptor.accepted_ballot) {
+      acceptor.accepted_ballot = peer->acceptor.accepted_ballot;
+      acceptor.record = peer->acceptor.record;
+      has_copied_record = true;
+    }
+  }
+  if (has_copied_record) {
+    acceptor.is_copied = acceptor.promise > acceptor.accepted_ballot;
+  }
+  state_.runs[id_] = run_;
+  is_founded_ = true;
+  is_confirmed_ = false;
+  voting_version_ = ++version_;
+}
+
+void Voter::add_fences(const std::vector<MemberId>& targets) {
+  for (const MemberId target : targets) {
+    version_ += add_fence(state_.fences, target) ? 1 : 0;
+  }
+}
+
+void Voter::receive_request(MonotonicTime now, ClientId client, const Request& request) {
+  switch (request.operation) {
+    case Operation::register_run:
+      return register_run(client, request);
+    case Operation::announce_run:
+      if (request.ballot > run_) {  // A clone has registered, and this run forms no quorum.
+        begin_run(request.ballot.counter);
+      }
+      return;
+    case Operation::found:
+      if (!std::exchange(is_founded_, true)) {
+        state_.acceptor = {request.ballot, request.ballot, false, request.record};
+        add_fences(request.fences);
+        ++version_;
+      }
+      return;
+    case Operation::confirm_state:
+      is_confirmed_ = has_state() && voting_version_ == kNoVersion;
+      return merge_peer_states();
+    default:
+      if (is_voting()) {
+        answer_client(now, client, request);
+      }
+  }
+}
+
+void Voter::register_run(ClientId client, const Request& request) {
+  if (!is_founded_ || request.voter_id == id_) {
+    return;
+  }
+  if (Ballot& run = state_.runs[request.voter_id]; request.ballot > run) {
+    run = request.ballot;
+    ++version_;
+  }
+  reply_after_store(client, {.state = state_});
+}
+
+void Voter::answer_client(MonotonicTime now, ClientId client, const Request& request) {
+  first_answer_time_ = std::min(first_answer_time_, now);
+  if (is_fenced(state_.fences, request.issuer)) {
+    output_.replies.emplace_back(client, Reply{request.id, Outcome::fenced});
+    return;
+  }
+  if (request.operation == Operation::write_slot) {
+    renewal_times_[get_node(request.slot.writer)] = now;
+  }
+  if (request.operation < Operation::prepare) {
+    answer_from_stored_state(client, request);
+    return;
+  }
+  const bool is_accepted = request.operation == Operation::fence || apply_proposal(request);
+  Reply reply =
+      make_reply(request, state_.acceptor, is_accepted && request.operation == Operation::prepare);
+  if (request.operation == Operation::fence) {
+    add_fences(request.fences);
+    MonotonicTime renewal_time = first_answer_time_;
+    for (const MemberId target : request.fences) {
+      renewal_time = std::max(renewal_time, renewal_times_[get_node(target)]);
+    }
+    reply.renewal_age = now - renewal_time;
+  }
+  if (is_accepted) {
+    reply_after_store(client, std::move(reply));
+  } else {
+    reply.outcome = Outcome::superseded;
+    output_.replies.emplace_back(client, std::move(reply));
+  }
+}
+
+void Voter::answer_from_stored_state(ClientId client, const Request& request) {
+  Reply reply = make_reply(request, stored_state_.value().acceptor,
+                           request.operation == Operation::read_record);
+  reply.state.acceptor.promise = state_.acceptor.promise;
+  if (Slot& slot = slots_[get_node(request.slot.writer)];
+      request.operation == Operation::write_slot && request.slot.is_newer_than(slot)) {
+    slot = request.slot;
+  } else if (request.operation == Operation::read_slots) {
+    std::ranges::copy_if(slots_, std::back_inserter(reply.slots),
+                         [](const Slot& entry) { return entry.writer != MemberId::none; });
+  }
+  output_.replies.emplace_back(client, std::move(reply));
+}
+
+// Returns false if the voter has promised a higher ballot.
+bool Voter::apply_proposal(const Request& request) {
+  Acceptor& acceptor = state_.acceptor;
+  if (request.ballot < acceptor.promise) {
+    return false;
+  }
+  if (request.operation == Operation::accept &&
+      (acceptor.is_copied || request.ballot != acceptor.accepted_ballot)) {
+    acceptor = {request.ballot, request.ballot, false, request.record};
+    ++version_;
+  } else if (request.ballot != acceptor.promise) {
+    acceptor.promise = request.ballot;
+    ++version_;
+  }
+  return true;
+}
+
+Reply Voter::make_reply(const Request& request, const Acceptor& acceptor,
+                        bool has_record_bytes) const {
+  const Record& record = acceptor.record;
+  return {.id = request.id,
+          .state = {state_.runs,
+                    {acceptor.promise, acceptor.accepted_ballot, acceptor.is_copied,
+                     has_record_bytes ? record : Record{record.revision}}}};
+}
+
+void Voter::reply_after_store(ClientId client, Reply reply) {
+  if (version_ == stored_version_) {
+    output_.replies.emplace_back(client, std::move(reply));
+  } else if (deferred_replies_.size() < kMaxDeferredReplyCount) {
+    deferred_replies_.push_back({version_, client, std::move(reply)});
+  }
+}
+
+const VoterState* Voter::begin_store() {
+  if (storing_version_ != stored_version_ || version_ == stored_version_) {
+    return nullptr;
+  }
+  storing_version_ = version_;
+  storing_state_ = state_;
+  return &storing_state_;
+}
+
+void Voter::finish_store() {
+  stored_version_ = storing_version_;
+  stored_state_ = std::move(storing_state_);
+  for (; !deferred_replies_.empty() && deferred_replies_.front().version <= stored_version_;
+       deferred_replies_.pop_front()) {
+    DeferredReply& deferred = deferred_replies_.front();
+    output_.replies.emplace_back(deferred.client, std::move(deferred.reply));
+  }
+}
+
+}  // namespace interlock::arbiter
