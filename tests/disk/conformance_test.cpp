@@ -1,15 +1,18 @@
 // Runs the conformance suites on every back end, and proves that each check can fail.
 #include <gtest/gtest-spi.h>
 
+#include <csignal>
+
 #include "backends/backends.hpp"
 #include "disk/image_backend.hpp"
 #include "testing/memory_backend.hpp"
 #include "testing/service_fixture.hpp"
+#include "voter/voter_status.hpp"
 
 namespace interlock::shared_storage {
 namespace {
 
-class ImageDeployment : public Deployment {
+class ImageDeployment final : public Deployment {
  public:
   explicit ImageDeployment(std::filesystem::path program = get_interlock_program())
       : program_(std::move(program)), config_(*prepare_local_cluster(directory_.get_path(), 2)) {
@@ -35,28 +38,44 @@ class ImageDeployment : public Deployment {
 
   std::uint64_t get_data_size() const override { return config_.disk.size; }
 
- protected:
+ private:
   const std::filesystem::path program_;
   posix::TemporaryDirectory directory_;
   ClusterConfig config_;
   std::optional<ChildProcess> service_;
 };
 
-class LocalDeployment final : public ImageDeployment {
+// `stopped_voter_id` is down, except during a restart.
+class LocalDeployment final : public Deployment {
  public:
-  LocalDeployment() {
-    store_config_.disk.backend = DiskBackend::local;
-    store_config_.disk.device_file = directory_.get_path() / "disk.dev";
-    EXPECT_TRUE(backends::format_data_store(store_config_).is_ok());
+  explicit LocalDeployment(std::optional<std::size_t> stopped_voter_id = std::nullopt)
+      : stopped_voter_id_(stopped_voter_id),
+        config_(*prepare_local_cluster(directory_.get_path(), 2, kVoterCount)) {
+    config_.timing.suspicion_timeout = std::chrono::seconds(60);
+    restart_servers();
   }
 
   std::unique_ptr<StorageBackend> connect_node() override {
-    return std::make_unique<CompositeBackend>(backends::open_data_store(store_config_),
-                                              std::make_unique<DiskControlClient>(config_));
+    return backends::open_storage_backend(config_, nullptr);
   }
 
+  void restart_servers() override {
+    voters_.clear();
+    voters_ = *start_voters(get_config_file(directory_.get_path()), directory_.get_path());
+    ASSERT_TRUE(
+        voter::send_until_voting(config_, {}, kVoterCount, std::chrono::seconds(60)).is_ok());
+    if (stopped_voter_id_) {
+      voters_[*stopped_voter_id_].send_signal(SIGKILL);
+    }
+  }
+
+  std::uint64_t get_data_size() const override { return config_.disk.size; }
+
  private:
-  ClusterConfig store_config_ = config_;
+  const std::optional<std::size_t> stopped_voter_id_;
+  posix::TemporaryDirectory directory_;
+  ClusterConfig config_;
+  std::vector<ChildProcess> voters_;
 };
 
 bool is_violated(std::string_view check_name, Deployment& deployment) {
@@ -77,8 +96,13 @@ TEST_P(ConformanceTest, PassesOnImageFile) {
   get_conformance_checks()[GetParam()].run_check(deployment);
 }
 
-TEST_P(ConformanceTest, PassesOnLocalFile) {
+TEST_P(ConformanceTest, PassesOnVotersAndLocalFile) {
   LocalDeployment deployment;
+  get_conformance_checks()[GetParam()].run_check(deployment);
+}
+
+TEST_P(ConformanceTest, PassesOnTwoVotersAndLocalFile) {
+  LocalDeployment deployment(GetParam() % kVoterCount);
   get_conformance_checks()[GetParam()].run_check(deployment);
 }
 

@@ -4,9 +4,12 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <cstdlib>
 #include <deque>
+#include <stdexcept>
 #include <string>
 
+#include "base/text.hpp"
 #include "posix/signals.hpp"
 
 namespace interlock::detail {
@@ -14,6 +17,18 @@ namespace {
 
 constexpr std::size_t kMaxPendingLineCount = 512;
 constexpr std::chrono::milliseconds kLogDrainTimeout(200);
+
+spdlog::level::level_enum read_log_level() {
+  const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
+  const std::string name = variable != nullptr && *variable != '\0' ? variable : "info";
+  const spdlog::level::level_enum level = spdlog::level::from_str(name);
+  if (level == spdlog::level::off && name != "off") {
+    throw std::invalid_argument(
+        fmt::format("INTERLOCK_LOG_LEVEL=\"{}\" is not debug, info, warning, error or off",
+                    escape_bytes(name)));
+  }
+  return level;
+}
 
 void write_line(std::string_view line) {
   while (!line.empty()) {
@@ -80,6 +95,15 @@ void LogSink::sink_it_(const spdlog::details::log_msg& message) {
   }
   buffer_->lines.emplace_back(line.data(), line.size());
   buffer_->changed.notify_all();
+}
+
+std::shared_ptr<spdlog::logger> create_logger(std::string name) {
+  auto logger = std::make_shared<spdlog::logger>(std::move(name), std::make_shared<LogSink>());
+  // The default handler prints to standard error, which may block. The line is dropped instead.
+  logger->set_error_handler([](const std::string&) {});
+  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  logger->set_level(read_log_level());
+  return logger;
 }
 
 }  // namespace interlock::detail

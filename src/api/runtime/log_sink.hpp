@@ -1,6 +1,7 @@
 // A log destination that never blocks its callers.
 #pragma once
 
+#include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 
 #include <memory>
@@ -27,5 +28,9 @@ class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
   std::shared_ptr<Buffer> buffer_;
   std::thread thread_;
 };
+
+// The result has a LogSink, and the level of INTERLOCK_LOG_LEVEL. Throws std::invalid_argument for
+// an unknown level.
+std::shared_ptr<spdlog::logger> create_logger(std::string name);
 
 }  // namespace interlock::detail

@@ -14,28 +14,9 @@ namespace {
 // A process that resumes from a pause also finds its lease lapsed, but renews it sooner than this.
 constexpr Duration kMinOutageDuration = std::chrono::milliseconds(200);
 
-spdlog::level::level_enum read_log_level() {
-  const char* variable = std::getenv("INTERLOCK_LOG_LEVEL");
-  const std::string name = variable != nullptr && *variable != '\0' ? variable : "info";
-  const spdlog::level::level_enum level = spdlog::level::from_str(name);
-  if (level == spdlog::level::off && name != "off") {
-    throw std::invalid_argument(
-        fmt::format("INTERLOCK_LOG_LEVEL=\"{}\" is not debug, info, warning, error or off",
-                    escape_bytes(name)));
-  }
-  return level;
-}
-
 }  // namespace
 
-NodeLog::NodeLog(NodeId node)
-    : logger_(std::make_shared<spdlog::logger>(fmt::format("interlock node {}", node),
-                                               std::make_shared<LogSink>())) {
-  // The default handler prints to standard error, which may block. The line is dropped instead.
-  logger_->set_error_handler([](const std::string&) {});
-  logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
-  logger_->set_level(read_log_level());
-}
+NodeLog::NodeLog(NodeId node) : logger_(create_logger(fmt::format("interlock node {}", node))) {}
 
 void NodeLog::log_node_event(const Event& event) {
   const Incarnation& member = event.incarnation;

@@ -5,6 +5,7 @@
 #include "device/device_file.hpp"
 #include "device/device_store.hpp"
 #include "disk/image_backend.hpp"
+#include "voter/quorum_arbiter.hpp"
 
 namespace interlock::backends {
 
@@ -37,7 +38,7 @@ std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& 
 std::unique_ptr<shared_storage::Arbiter> open_arbiter(
     const ClusterConfig& config, std::shared_ptr<disk::PositionTracker> positions) {
   if (config.has_voters()) {
-    throw std::invalid_argument("this build has no client for [[voter]] tables");
+    return voter::open_quorum_arbiter(config);
   }
   return std::make_unique<DiskControlClient>(config, std::move(positions));
 }

@@ -13,6 +13,7 @@ if(NOT DEFINED CMAKE_UNITY_BUILD)
   target_compile_options(interlock_cli PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 endif()
 target_link_libraries(interlock_cli PRIVATE interlock_command_line interlock_admin_client
-                      interlock_cluster interlock_disk interlock_server PkgConfig::hiredis)
+                      interlock_cluster interlock_disk interlock_server interlock_voter_service
+                      PkgConfig::hiredis)
 interlock_optimize_at_link_time(interlock_cli)
 add_dependencies(interlock_cli interlock_disk_plugin)

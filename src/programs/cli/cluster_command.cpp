@@ -1,4 +1,4 @@
-// `interlock cluster`: runs the disk and the nodes of a local cluster in the foreground.
+// `interlock cluster`: runs a local cluster in the foreground.
 #include <fmt/core.h>
 #include <hiredis/hiredis.h>
 
@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <span>
 
+#include "base/status_macros.hpp"
 #include "cli/command.hpp"
 #include "cluster/local_cluster.hpp"
 #include "posix/signals.hpp"
@@ -26,6 +27,7 @@ constexpr Duration kNodeStopTimeout = 4s;
 
 struct ClusterOptions {
   std::size_t node_count = 0;
+  std::size_t voter_count = 1;
   std::string directory;
 };
 
@@ -56,20 +58,15 @@ class ClusterSupervisor {
 
   ~ClusterSupervisor() {
     stop_processes(nodes_, kNodeStopTimeout);
-    if (disk_) {
-      disk_->stop();
-    }
+    stop_processes(servers_);
   }
 
   // In a new cluster the first node joins alone, so that it is the oldest member. The others start
   // together. Returns ok also after a termination signal.
   Status start_processes(TerminationSignals& signals) {
-    const bool is_new_cluster = !exists(config_.disk.image_file);
-    Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
-    if (!disk.is_ok()) {
-      return disk.get_status();
-    }
-    running_["disk"] = &disk_.emplace(*std::move(disk));
+    const bool is_new_cluster =
+        !exists(config_.has_voters() ? config_.voters.front().state_file : config_.disk.image_file);
+    INTERLOCK_RETURN_IF_ERROR(start_servers());
     nodes_.reserve(config_.nodes.size());  // running_ points into nodes_.
     for (const NodeConfig& node : config_.nodes) {
       const std::string name = fmt::format("node-{}", node.id);
@@ -106,6 +103,23 @@ class ClusterSupervisor {
   }
 
  private:
+  Status start_servers() {
+    if (!config_.has_voters()) {
+      Result<ChildProcess> disk = start_disk(get_config_file(directory_), directory_ / "disk.log");
+      INTERLOCK_RETURN_IF_ERROR(disk.get_status());
+      running_["disk"] = &servers_.emplace_back(*std::move(disk));
+      return {};
+    }
+    Result<std::vector<ChildProcess>> voters =
+        start_voters(get_config_file(directory_), directory_);
+    INTERLOCK_RETURN_IF_ERROR(voters.get_status());
+    servers_ = *std::move(voters);
+    for (std::size_t id = 0; id < servers_.size(); ++id) {
+      running_[fmt::format("voter-{}", id)] = &servers_[id];
+    }
+    return {};
+  }
+
   // Waits for the nodes that were started, or for a termination signal.
   Status wait_until_joined(TerminationSignals& signals, Duration timeout) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -126,7 +140,7 @@ class ClusterSupervisor {
 
   std::filesystem::path directory_;
   ClusterConfig config_;
-  std::optional<ChildProcess> disk_;
+  std::vector<ChildProcess> servers_;  // The disk service or the voters.
   std::vector<ChildProcess> nodes_;
   std::map<std::string, ChildProcess*> running_;  // By the stem of the log file's name.
 };
@@ -135,7 +149,8 @@ Status run_cluster(const ClusterOptions& options) {
   TerminationSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path directory = std::filesystem::current_path() / options.directory;
-  Result<ClusterConfig> config = prepare_local_cluster(directory, options.node_count);
+  Result<ClusterConfig> config =
+      prepare_local_cluster(directory, options.node_count, options.voter_count);
   if (!config.is_ok()) {
     return config.get_status();
   }
@@ -162,6 +177,12 @@ CommandRunner define_cluster_command(CLI::App& command) {
       ->check(CLI::Range(std::size_t{1}, kMaxNodeCount))
       ->required();
   command
+      .add_option("--voters", options->voter_count,
+                  "1 for the disk service, or 3 for voters and a file that the nodes open directly")
+      ->type_name("COUNT")
+      ->check(CLI::IsMember({std::size_t{1}, kVoterCount}))
+      ->capture_default_str();
+  command
       .add_option("--directory", options->directory,
                   "Holds the configuration, disk image, sockets, PID files and logs. A "
                   "directory that was used before restarts the same cluster")
@@ -170,7 +191,8 @@ CommandRunner define_cluster_command(CLI::App& command) {
   return [options] { return report_status(run_cluster(*options)); };
 }
 
-const CommandRegistration kClusterCommand("cluster", "Run the disk and N nodes on this host",
+const CommandRegistration kClusterCommand("cluster",
+                                          "Run the disk or the voters, and N nodes, on this host",
                                           define_cluster_command);
 
 }  // namespace

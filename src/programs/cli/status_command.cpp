@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "admin/client/diagnosis.hpp"
+#include "admin/client/voter_diagnosis.hpp"
 #include "base/text.hpp"
 #include "cli/operator_support.hpp"
 #include "membership/event_text.hpp"
@@ -24,6 +25,16 @@ constexpr auto kNodeColumns = std::to_array<Column>({
     {"VERSION", "version"},
     {"KEYS", "keys"},
     {"METRICS", "metrics_address"},
+});
+
+constexpr auto kVoterColumns = std::to_array<Column>({
+    {"VOTER", "voter"},
+    {"ADDRESS", "address"},
+    {"STATE", "state"},
+    {"REVISION", "revision"},
+    {"CLIENTS", "client_count"},
+    {"VERSION", "version"},
+    {"KEYS", "keys"},
 });
 
 const char* get_cpu_protection_name(CpuProtection protection) {
@@ -100,6 +111,26 @@ Json make_nodes_json(const Survey& survey) {
   return nodes;
 }
 
+Json make_voters_json(const Survey& survey) {
+  Json voters = Json::array();
+  for (const voter::SurveyedVoter& known : survey.voters) {
+    Json entry{{"voter", voters.size()},
+               {"address", format_address(known.address)},
+               {"state", get_voter_state_name(known)}};
+    if (known.status.is_ok()) {
+      entry.update({{"revision", known.status->revision},
+                    {"client_count", known.status->client_count},
+                    {"version", escape_bytes(known.status->version)},
+                    {"keys", Json::array()}});
+      for (const std::string& identity : known.status->key_identities) {
+        entry["keys"].push_back(escape_bytes(identity));
+      }
+    }
+    voters.push_back(std::move(entry));
+  }
+  return voters;
+}
+
 Json make_departures_json(const MembershipRecord& record) {
   Json departures = Json::array();
   for (const Departure& departure : record.departures) {
@@ -139,19 +170,27 @@ Json make_status_json(const ClusterConfig& config, const Survey& survey) {
        {"drained_nodes", list_nodes(record.drained_nodes)},
        {"departures", make_departures_json(record)},
        {"disk",
-        {{"address", format_address(config.disk.address)}, {"is_available", survey.disk.is_ok()}}},
+        {{"address", config.has_voters() ? Json() : Json(format_address(config.disk.address))},
+         {"is_available", survey.disk.is_ok()}}},
+       {"voters", make_voters_json(survey)},
        {"nodes", make_nodes_json(survey)}});
   return status;
 }
 
 std::string format_status(const Json& status) {
+  const bool has_voters = !status["voters"].empty();
   std::string text = fmt::format(
-      "Cluster {} is {}.\nEpoch {}, members {}, protocol version {}. The disk at {} is {}.\n\n{}",
+      "Cluster {} is {}.\nEpoch {}, members {}, protocol version {}. {} is {}.\n\n{}",
       format_field(status, "cluster_id"), status["is_healthy"] == true ? "healthy" : "UNHEALTHY",
       format_field(status, "epoch"), format_field(status, "members"),
-      format_field(status, "protocol_version"), format_field(status["disk"], "address"),
+      format_field(status, "protocol_version"),
+      has_voters ? "A majority of the voters"
+                 : "The disk at " + format_field(status["disk"], "address"),
       status["disk"]["is_available"] == true ? "available" : "UNAVAILABLE",
       format_table(status["nodes"], kNodeColumns));
+  if (has_voters) {
+    text += "\n" + format_table(status["voters"], kVoterColumns);
+  }
   std::string findings;
   for (const auto& [key, title] : {std::pair("problems", "Problem"), {"warnings", "Warning"}}) {
     for (const Json& finding : status[key]) {
@@ -169,7 +208,7 @@ std::string format_status(const Json& status) {
 CommandRunner define_status_command(CLI::App& command) {
   auto options = std::make_shared<OperatorOptions>();
   return define_operator_command(command, *options, [options](ClusterClient& client) {
-    client.survey_cluster();
+    client.survey_cluster_and_voters();
     client.wait_for_disk_reconnections();
     const Json status = make_status_json(client.get_config(), client.get_survey());
     print_report(*options, status, format_status);

@@ -16,14 +16,23 @@ std::filesystem::path get_interlock_program();
 std::filesystem::path get_config_file(const std::filesystem::path& directory);
 
 // Creates `directory`, its configuration and its key. If the configuration exists, loads it, and
-// fails unless it has node_count nodes. Keep the result while the cluster runs: it holds the
-// reservation of the ports.
+// fails unless it has node_count nodes and voter_count voters. Keep the result while the cluster
+// runs: it holds the reservation of the ports.
 Result<ClusterConfig> prepare_local_cluster(const std::filesystem::path& directory,
-                                            std::size_t node_count);
+                                            std::size_t node_count, std::size_t voter_count = 1);
 
 // Runs `interlock disk`, and returns once it serves. `log_file` is as in SpawnOptions.
 Result<ChildProcess> start_disk(const std::filesystem::path& config_file,
                                 const std::filesystem::path& log_file = {});
+
+// Runs `interlock voter`, and returns once it listens.
+Result<ChildProcess> start_voter(const std::filesystem::path& config_file, std::size_t voter_id,
+                                 const std::filesystem::path& log_file = {});
+
+// Starts every voter, with its log in log_directory/voter-ID.log. Runs `interlock format` if none
+// has a state file.
+Result<std::vector<ChildProcess>> start_voters(const std::filesystem::path& config_file,
+                                               const std::filesystem::path& log_directory);
 
 // Runs `interlock node`, and returns without waiting for it to join.
 Result<ChildProcess> start_node(const std::filesystem::path& config_file, NodeId node,

@@ -42,6 +42,15 @@ void ClusterClient::survey_cluster(NodeMask selected_nodes) {
   });
 }
 
+void ClusterClient::survey_cluster_and_voters() {
+  auto voters = std::async(std::launch::async, [this] {
+    return config_.has_voters() ? voter::survey_voters(config_, timeout_)
+                                : std::vector<voter::SurveyedVoter>();
+  });
+  survey_cluster();
+  survey_.voters = voters.get();
+}
+
 void ClusterClient::wait_for_disk_reconnections() {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + kReconnectionTimeout;
   while (std::chrono::steady_clock::now() < deadline) {

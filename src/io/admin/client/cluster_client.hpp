@@ -6,6 +6,7 @@
 #include "admin/client/record_client.hpp"
 #include "admin/messages.hpp"
 #include "protocol/codec.hpp"
+#include "voter/voter_status.hpp"
 
 namespace interlock::admin {
 
@@ -25,7 +26,8 @@ struct Survey {
   // The newest of the disk's record and the nodes' copies. Empty if none answered.
   StoredRecord newest;
   std::map<NodeId, KnownNode> nodes;
-  std::vector<Setting> local_settings;  // Of the file that this command has read.
+  std::vector<voter::SurveyedVoter> voters;  // Only after survey_cluster_and_voters().
+  std::vector<Setting> local_settings;       // Of the file that this command has read.
 
   bool is_member(NodeId node) const { return newest.record.find_member(node) != nullptr; }
 };
@@ -43,6 +45,8 @@ class ClusterClient {
   // Asks the disk and the configured nodes in parallel, and then the other members that any of
   // them names. Only nodes in `selected_nodes` remain in the survey.
   void survey_cluster(NodeMask selected_nodes = kAllNodes);
+  // Also asks each voter, in parallel.
+  void survey_cluster_and_voters();
   // Follows survey_cluster(). Asks each member again while its lease is from an earlier start of
   // the disk service, for at most 1 s. Until then it has neither the disk's size nor a verdict on
   // its image.

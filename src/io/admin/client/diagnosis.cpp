@@ -4,6 +4,7 @@
 
 #include "admin/client/formatting.hpp"
 #include "admin/client/settings_comparison.hpp"
+#include "admin/client/voter_diagnosis.hpp"
 #include "base/text.hpp"
 #include "membership/event_text.hpp"
 #include "membership/host_fence.hpp"
@@ -27,6 +28,7 @@ class Diagnoser {
 
   Diagnosis run_checks() && {
     check_split();
+    diagnose_voters(survey_, diagnosis_);
     check_disk();
     check_image_waits();
     check_disk_operations();

@@ -20,6 +20,7 @@ constexpr int kMaxSwapCount = 100;
 // address of the disk's host gets an equal share of `timeout` instead, if that is longer.
 ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
   if (config.has_voters()) {
+    config.timing.suspicion_timeout = std::max(config.timing.suspicion_timeout, 2 * timeout);
     return config;
   }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
@@ -37,7 +38,8 @@ ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
 }  // namespace
 
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
-    : arbiter_name_(config.has_voters() ? "the voters"
+    : has_voters_(config.has_voters()),
+      arbiter_name_(config.has_voters() ? "the voters"
                                         : "the disk at " + format_address(config.disk.address)),
       timeout_(timeout),
       arbiter_(backends::open_arbiter(extend_silence_timeout(config, timeout), positions_)) {}
@@ -142,7 +144,9 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
         fmt::format("timed out after {} ms", timeout_ / std::chrono::milliseconds(1)));
   }
   if (newest_reply_.outcome > ControlOutcome::mismatch) {
-    return Status(StatusCode::io_error, "cannot use the disk: " + newest_reply_.bytes);
+    return Status(
+        StatusCode::io_error,
+        (has_voters_ ? "cannot use the voters: " : "cannot use the disk: ") + newest_reply_.bytes);
   }
   return newest_reply_;
 }

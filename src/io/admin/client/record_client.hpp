@@ -43,6 +43,7 @@ class RecordClient {
   Result<ControlReply> run_request(ControlRequest request);
   Status make_error(std::string_view cause) const;
 
+  const bool has_voters_;
   const std::string arbiter_name_;
   const Duration timeout_;
   std::uint64_t last_request_id_ = 0;

@@ -1,0 +1,234 @@
+#include "voter/voter_service.hpp"
+
+#include <fmt/core.h>
+
+#include <future>
+#include <mutex>
+
+#include "arbiter/voter.hpp"
+#include "base/status_macros.hpp"
+#include "base/text.hpp"
+#include "config/key_file.hpp"
+#include "metrics/metrics_server.hpp"
+#include "metrics/metrics_writer.hpp"
+#include "posix/files.hpp"
+#include "posix/scheduling.hpp"
+#include "protocol/codec.hpp"
+#include "transport/socket.hpp"
+#include "voter/link_set.hpp"
+#include "voter/state_file.hpp"
+#include "voter/voter_listener.hpp"
+#include "voter/voter_status.hpp"
+
+namespace interlock::voter {
+namespace {
+
+constexpr Duration kReportInterval = std::chrono::milliseconds(100);
+
+MonotonicTime read_clock() { return std::chrono::steady_clock::now(); }
+
+std::string format_metrics(const VoterStatus& status) {
+  metrics::MetricsWriter writer;
+  writer.add_metric("voter_voting", "1 once the voter has caught up.", status.is_voting);
+  writer.add_metric("voter_unreachable_peers", "Other voters to which it has no connection.",
+                    std::popcount(status.unreachable_peers));
+  writer.add_metric("voter_revision", "Of the membership record that it has stored.",
+                    status.revision);
+  writer.add_metric("voter_clients", "Connected nodes, commands and voters.", status.client_count);
+  writer.add_metric("voter_store_age_seconds", "Age of the unfinished store of its state, or 0.",
+                    metrics::count_seconds(status.store_age));
+  return writer.take_text();
+}
+
+class VoterService final : private transport::PollHandler {
+ public:
+  VoterService(const ClusterConfig& config, std::uint32_t id, posix::FileDescriptor listener,
+               std::optional<arbiter::VoterState> state, spdlog::logger& logger)
+      : config_(config),
+        id_(id),
+        logger_(logger),
+        state_file_(config, id),
+        voter_(id, std::move(state), generate_token()),
+        links_(config, std::bind_front(&VoterService::receive_peer_frame, this), id),
+        listener_(std::move(listener), {.cluster_id = config.cluster_id, .voter_id = id},
+                  links_.get_poller(), links_.get_tls(), logger,
+                  std::bind_front(&VoterService::receive_client_frame, this)) {}
+
+  Status serve_clients(int stop_descriptor) {
+    links_.get_poller().add(stop_descriptor, EPOLLIN, *this);
+    while (!is_stopping_) {
+      INTERLOCK_RETURN_IF_ERROR(advance_store());
+      const MonotonicTime now = read_clock();
+      voter_.run_timers(now);
+      const arbiter::VoterOutput output = voter_.take_output();
+      for (const auto& [client, reply] : output.replies) {
+        listener_.write_frame(client, FrameType::message, encode(reply));
+      }
+      for (const auto& [peer, request] : output.peer_requests) {
+        links_.get_link(peer).write_frame(FrameType::message, encode(request));
+      }
+      const MonotonicTime deadline =
+          std::min(listener_.run_iteration(now), voter_.get_next_deadline());
+      report_changes(now);
+      links_.run_iteration(deadline);
+    }
+    return {};
+  }
+
+  // Thread-safe.
+  VoterStatus get_reported_status() const {
+    const std::lock_guard lock(status_mutex_);
+    return reported_status_;
+  }
+
+ private:
+  void handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) override {
+    is_stopping_ = true;
+  }
+
+  void receive_peer_frame(std::uint32_t peer_id, const Frame& frame) {
+    if (frame.type == FrameType::message) {
+      voter_.receive_peer_reply(peer_id, arbiter::decode_reply(frame.body));
+    }
+  }
+
+  void receive_client_frame(VoterListener::ClientId client, const Frame& frame) {
+    if (frame.type == FrameType::message) {
+      const arbiter::Request request = arbiter::decode_request(frame.body);
+      if (request.operation == arbiter::Operation::confirm_state && !voter_.is_voting()) {
+        logger_.warn("an operator has confirmed that this voter's state is current");
+      }
+      voter_.receive_request(read_clock(), client, request);
+    } else if (frame.type == FrameType::status) {
+      VoterStatus status = make_status();
+      for (const PresharedKey& key : load_current_keys(config_.key_file).keys) {
+        status.key_identities.push_back(key.identity);
+      }
+      listener_.write_frame(client, FrameType::status, encode(status));
+    }
+  }
+
+  // Stores are as rare as changes of the members, so each has a thread of its own.
+  Status advance_store() {
+    if (store_.valid() && has_store_ended_) {
+      INTERLOCK_RETURN_IF_ERROR(store_.get());
+      voter_.finish_store();
+    }
+    if (const arbiter::VoterState* state = voter_.begin_store()) {
+      has_store_ended_ = false;
+      store_start_time_ = read_clock();
+      store_ = std::async(std::launch::async, [this, bytes = encode(*state)] {
+        Status status = state_file_.store_state(bytes);
+        has_store_ended_ = true;
+        links_.wake_thread();
+        return status;
+      });
+    }
+    return {};
+  }
+
+  VoterStatus make_status() {
+    VoterStatus status{.version = INTERLOCK_VERSION,
+                       .is_voting = voter_.is_voting(),
+                       .has_state = voter_.has_state(),
+                       .revision = voter_.get_revision(),
+                       .client_count = static_cast<std::uint32_t>(listener_.get_client_count()),
+                       .store_age = store_.valid() ? read_clock() - store_start_time_ : Duration()};
+    for (std::uint32_t peer = 0; peer < kVoterCount; ++peer) {
+      if (peer != id_ && !links_.get_link(peer).get_failure().is_ok()) {
+        status.unreachable_peers |= 1 << peer;
+      }
+    }
+    return status;
+  }
+
+  void report_changes(MonotonicTime now) {
+    if (now < next_report_time_ && voter_.is_voting() == reported_status_.is_voting) {
+      return;
+    }
+    next_report_time_ = now + kReportInterval;
+    if (now >= next_key_refresh_time_) {
+      next_key_refresh_time_ = now + kKeyRefreshInterval;
+      load_current_keys(config_.key_file);
+    }
+    VoterStatus status = make_status();
+    if (status.is_voting != reported_status_.is_voting) {
+      logger_.log(status.is_voting ? spdlog::level::info : spdlog::level::warn, "{}; revision={}",
+                  status.is_voting
+                      ? "caught up, and voting"
+                      : "another process has started as this voter, so it catches up again",
+                  status.revision);
+    }
+    visit_nodes(status.unreachable_peers ^ reported_status_.unreachable_peers, [this](NodeId peer) {
+      const VoterLink& link = links_.get_link(peer);
+      if (link.get_failure().is_ok()) {
+        logger_.info("reached voter {} at {}", peer, format_address(link.get_address()));
+      } else {
+        logger_.warn("cannot reach voter {} at {}: {}", peer, format_address(link.get_address()),
+                     link.get_failure().get_message());
+      }
+    });
+    const std::lock_guard lock(status_mutex_);
+    reported_status_ = std::move(status);
+  }
+
+  const ClusterConfig& config_;
+  const std::uint32_t id_;
+  spdlog::logger& logger_;
+  const VoterStateFile state_file_;
+  arbiter::Voter voter_;
+  LinkSet links_;
+  VoterListener listener_;
+  bool is_stopping_ = false;
+  MonotonicTime next_report_time_;
+  MonotonicTime next_key_refresh_time_;
+  mutable std::mutex status_mutex_;
+  VoterStatus reported_status_;
+  MonotonicTime store_start_time_;
+  std::atomic<bool> has_store_ended_ = false;
+  std::future<Status> store_;  // Last, since its destructor waits for the thread.
+};
+
+Result<std::optional<arbiter::VoterState>> load_voter_state(const ClusterConfig& config,
+                                                            std::uint32_t id,
+                                                            spdlog::logger& logger) {
+  const Result<VoterStateFile::Content> content = VoterStateFile(config, id).load_state();
+  INTERLOCK_RETURN_IF_ERROR(content.get_status());
+  if (content->state) {
+    return std::optional(arbiter::decode_voter_state(*content->state));
+  }
+  logger.warn("{} is {}; this voter waits for both others, or for `interlock format`",
+              escape_bytes(config.voters[id].state_file.native()),
+              content->is_damaged ? "damaged" : "missing");
+  return std::optional<arbiter::VoterState>();
+}
+
+}  // namespace
+
+Status run_voter(const ClusterConfig& config, std::uint32_t voter_id, int stop_descriptor,
+                 spdlog::logger& logger) {
+  const VoterConfig& voter = config.voters.at(voter_id);
+  INTERLOCK_RETURN_IF_ERROR(verify_key_file(config.key_file));
+  // The port comes first, since it excludes a second process from the state file.
+  Result<posix::FileDescriptor> listener = transport::open_listener(voter.address);
+  INTERLOCK_RETURN_IF_ERROR(listener.get_status());
+  Result<std::optional<arbiter::VoterState>> state = load_voter_state(config, voter_id, logger);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  VoterService service(config, voter_id, *std::move(listener), *std::move(state), logger);
+  std::optional<metrics::MetricsServer> metrics_server;
+  if (voter.metrics_address.port != 0) {
+    Result<posix::FileDescriptor> metrics_listener =
+        transport::open_listener(voter.metrics_address);
+    INTERLOCK_RETURN_IF_ERROR(metrics_listener.get_status());
+    metrics_server.emplace(*std::move(metrics_listener),
+                           [&service] { return format_metrics(service.get_reported_status()); });
+  }
+  INTERLOCK_RETURN_IF_ERROR(posix::write_pid_file(voter.pid_file, ::getpid()));
+  logger.info("listening at {}", format_address(voter.address));
+  posix::request_low_latency();
+  Status status = service.serve_clients(stop_descriptor);
+  ::unlink(voter.pid_file.c_str());
+  return status;
+}
+
+}  // namespace interlock::voter
