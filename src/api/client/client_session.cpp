@@ -293,8 +293,9 @@ Handle ClientSession::take_handle() {
   if (indexes_.empty() && !take_indexes(1, nullptr).is_ok()) [[unlikely]] {
     indexes_.push_back(0);  // The client has stopped, so the engine will not see the handle.
   }
+  const bool is_new_index = client_.get_handles().prepare_new_index(indexes_.back());
   const Handle handle = client_.get_handles().make_next_handle(indexes_.back());
-  client_.get_lock_states().reserve_entry(handle);
+  client_.get_lock_states().reserve_entry(handle, is_new_index);
   indexes_.pop_back();
   return handle;
 }

@@ -28,6 +28,17 @@ class HandleTable {
  public:
   explicit HandleTable(std::uint32_t first_generation) : first_generation_(first_generation) {}
 
+  // Whether `index` is above every earlier one. Its record is then written, since a page that is
+  // read first takes a second fault, and a TLB shootdown that interrupts every thread of the
+  // process.
+  bool prepare_new_index(std::uint32_t index) {
+    if (index <= last_index_.load(std::memory_order_relaxed)) [[likely]] {
+      return false;
+    }
+    HandleRecord unused_record;
+    get_record(index).compare_exchange_strong(unused_record, HandleRecord());
+    return true;
+  }
   // Returns the next handle with `index`.
   Handle make_next_handle(std::uint32_t index) {
     const HandleRecord record = get_record(index).load();

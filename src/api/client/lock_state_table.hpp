@@ -57,7 +57,13 @@ struct LockState {
 class LockStateTable {
  public:
   // Afterwards no method throws for a handle with the index of `lock`. Throws std::bad_alloc.
-  void reserve_entry(Handle lock) { get_entry(lock); }
+  // `is_new_index` is the result of HandleTable::prepare_new_index().
+  void reserve_entry(Handle lock, bool is_new_index) {
+    Entry& entry = get_entry(lock).first;
+    if (Word unused_word{}; is_new_index) {
+      entry.word.compare_exchange_strong(unused_word, Word());
+    }
+  }
 
   // Gives `lock` the state of a new lock with a pending request.
   void add_lock(Handle lock, bool has_transaction) {
