@@ -19,8 +19,9 @@ class AdoptedLocks {
     }
   }
 
-  void record_completion() {
-    std::erase_if(adoptions_, [](const Adoption& adoption) { return !adoption.find_lock(); });
+  void record_completion(const Engine& engine) {
+    std::erase_if(adoptions_,
+                  [&](const Adoption& adoption) { return !adoption.find_lock(engine); });
     for (Adoption& adoption : adoptions_) {
       adoption.precedes_completion = true;
     }
@@ -34,7 +35,7 @@ class AdoptedLocks {
       if (adoption.client != &client) {
         return false;
       }
-      const std::optional<LockId> lock = adoption.find_lock();
+      const std::optional<LockId> lock = adoption.find_lock(engine);
       has_unfinished_repair |=
           adoption.precedes_completion && lock &&
           is_at_least(engine.get_held_mode(*lock).value_or(Mode::NL), Mode::CW);
@@ -51,7 +52,7 @@ class AdoptedLocks {
     bool precedes_completion = false;
 
     // Returns nothing once the client has released the lock or ended its transaction.
-    std::optional<LockId> find_lock() const {
+    std::optional<LockId> find_lock(const Engine& engine) const {
       const auto has_ended = [](const HandleBinding* binding) {
         return binding == nullptr || binding->has_deferred_end;
       };
@@ -60,7 +61,7 @@ class AdoptedLocks {
                                                          transaction, BindingType::transaction)))) {
         return std::nullopt;
       }
-      return binding->get_lock();
+      return binding->get_lock(engine);
     }
   };
 

@@ -52,7 +52,8 @@ HandleBinding& ClientState::bind_lock(Handle handle, Handle transaction, Mode mo
   binding.notice_context = notice_context;
   binding.max_mode = mode;
   if (find_binding(transaction, BindingType::transaction) != nullptr) {
-    binding.transaction = get_handle_index(transaction);
+    binding.has_transaction = true;
+    binding.detail = get_handle_index(transaction);
     raise_max_mode(binding, mode);
   }
   return binding;
@@ -60,8 +61,8 @@ HandleBinding& ClientState::bind_lock(Handle handle, Handle transaction, Mode mo
 
 void ClientState::raise_max_mode(HandleBinding& lock, Mode mode) {
   lock.max_mode = combine_modes(lock.max_mode, mode);
-  if (lock.transaction != 0 && bindings.contains(lock.transaction)) {
-    HandleBinding& transaction = bindings[lock.transaction];
+  if (const PoolIndex index = conversions.get_transaction(lock); bindings.contains(index)) {
+    HandleBinding& transaction = bindings[index];
     transaction.max_mode = combine_modes(transaction.max_mode, mode);
   }
 }

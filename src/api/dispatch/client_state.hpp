@@ -11,29 +11,6 @@
 
 namespace interlock::detail {
 
-enum class BindingType : std::uint8_t {
-  issued,  // The client has the index, and has not used it yet.
-  lock,
-  transaction,
-  refused_transaction,  // It did not begin, so each of its requests fails.
-};
-
-// Translates a client's handle.
-struct HandleBinding {
-  std::uint64_t engine_id = 0;  // A LockId or a TransactionHandle.
-  std::uint64_t notice_context = 0;
-  PoolIndex transaction = 0;  // Of a lock.
-  std::uint32_t generation : 25 = 0;
-  BindingType type : 2 = BindingType::issued;
-  // At least each mode that the lock, or any lock of the transaction, has requested.
-  Mode max_mode : 3 = Mode::NL;
-  bool has_deferred_conversion : 1 = false;
-  bool has_deferred_end : 1 = false;
-
-  LockId get_lock() const { return LockId{engine_id}; }
-  TransactionHandle get_transaction() const { return TransactionHandle{engine_id}; }
-};
-
 // The engine keeps a key as the notice context of each lock and transaction, and so returns it with
 // each notice, and when a lock ends.
 struct BindingKey {
@@ -84,7 +61,7 @@ class ClientState {
   pid_t process_id = 0;  // Of an attached process.
   OperationReader reader;
   Pool<HandleBinding> bindings;
-  ConversionLog conversions;
+  ConversionLog conversions{bindings};
   std::set<PoolIndex> unconfirmed_adoptions;  // The application has not received these locks.
   WriteBarrier write_barrier;
   std::set<PortId> queue_ports;

@@ -1,9 +1,7 @@
 // The latest conversion of each lock of a client, so that the client can take it back.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "base/pool.hpp"
+#include "dispatch/handle_binding.hpp"
 #include "session/operation.hpp"
 
 namespace interlock::detail {
@@ -23,38 +21,54 @@ struct Conversion {
   Operation* deferred_operation = nullptr;  // This conversion, while it is one of them.
 };
 
+// The engine never learns that the application has an outcome, so it keeps each conversion until
+// the lock's next one. Outside a transaction, a conversion that has ended moves into the lock's
+// binding, and a cache of millions of locks needs few records.
+//
 // Locks are named by the index of their HandleBinding. Not thread-safe.
 class ConversionLog {
  public:
-  // Returns null if the lock was never converted. The result is valid until the next change.
-  Conversion* find_conversion(PoolIndex lock) {
-    const auto entry = conversions_.find(lock);
-    return entry != conversions_.end() ? &entry->second : nullptr;
-  }
-  // Takes time for every converted lock.
-  template <typename Predicate>
-  std::vector<PoolIndex> select_locks(Predicate&& is_selected) const {
-    std::vector<PoolIndex> locks;
-    for (const auto& [lock, conversion] : conversions_) {
-      if (is_selected(conversion)) {
-        locks.push_back(lock);
-      }
-    }
-    return locks;
-  }
+  explicit ConversionLog(Pool<HandleBinding>& bindings) : bindings_(bindings) {}
 
-  Conversion& find_or_add_conversion(PoolIndex lock) { return conversions_[lock]; }
+  // Returns null if the lock was never converted. Accepts any index. The result is valid until the
+  // lock ends, or until pack_ended_conversions().
+  Conversion* find_conversion(PoolIndex lock) {
+    return bindings_.contains(lock) && bindings_[lock].conversion_storage != ConversionStorage::none
+               ? &find_or_add_conversion(lock)
+               : nullptr;
+  }
+  Conversion& find_or_add_conversion(PoolIndex lock);
+  // Needs the lock's binding.
   void remove_lock(PoolIndex lock) {
-    if (!conversions_.empty() && conversions_.erase(lock) != 0 && conversions_.empty() &&
-        conversions_.bucket_count() > kMaxIdleBucketCount) [[unlikely]] {
-      conversions_.rehash(0);
+    if (bindings_[lock].conversion_storage == ConversionStorage::record) [[unlikely]] {
+      records_.free(bindings_[lock].detail);
     }
   }
+  // Examines a few records. Call it once for each conversion.
+  void pack_ended_conversions(const Engine& engine);
+
+  // Returns the index of the binding of the lock's transaction, or 0.
+  PoolIndex get_transaction(const HandleBinding& lock) const {
+    if (!lock.has_transaction) {
+      return 0;
+    }
+    return lock.conversion_storage == ConversionStorage::record ? records_[lock.detail].transaction
+                                                                : lock.detail;
+  }
+  // Returns the locks whose conversion needs a confirmation from `port`. Reads every record.
+  std::vector<PoolIndex> list_unconfirmed_locks(PortId port) const;
+  void trim_memory(TrimBudget& budget) { records_.trim_memory(budget); }
 
  private:
-  static constexpr std::size_t kMaxIdleBucketCount = 4096;
+  struct Record {
+    Conversion conversion;
+    PoolIndex lock = 0;
+    PoolIndex transaction = 0;
+  };
 
-  boost::unordered_flat_map<PoolIndex, Conversion> conversions_;
+  Pool<HandleBinding>& bindings_;
+  Pool<Record> records_;
+  PoolIndex cursor_ = 0;
 };
 
 }  // namespace interlock::detail

@@ -101,13 +101,12 @@ void DelegationPublisher::add_lock(ClientState& client, const FastLock& lock) {
       transaction = &client.bind_handle(lock.transaction, BindingType::transaction);
     }
     transaction->type = BindingType::transaction;
-    transaction->engine_id =
-        static_cast<std::uint64_t>(engine_.add_transaction(lock.transaction_sequence));
+    transaction->set_transaction(engine_.add_transaction(lock.transaction_sequence));
   }
   HandleBinding& binding =
       client.bind_lock(lock.lock, lock.transaction, entry.mode, lock.notice_context);
   const auto notice_port = static_cast<PortId>(lock.notice_port);
-  binding.engine_id = static_cast<std::uint64_t>(engine_.add_delegated_lock(
+  binding.set_lock(engine_.add_delegated_lock(
       entry.delegation,
       transaction != nullptr ? transaction->get_transaction() : TransactionHandle::none,
       client.make_notice_target(lock.lock,

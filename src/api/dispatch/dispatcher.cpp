@@ -229,7 +229,8 @@ MonotonicTime Dispatcher::mark_overdue_conversions() {
         conversion->needs_confirmation) {
       conversion->is_confirmation_overdue = true;
       // This changes no flag, but starts a round of deadlock detection.
-      static_cast<void>(context_.engine.set_deferred_down_conversion(binding->get_lock(), true));
+      static_cast<void>(
+          context_.engine.set_deferred_down_conversion(binding->get_lock(context_.engine), true));
     }
   }
   return kNever;
@@ -385,7 +386,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   const HandleBinding& binding = client.bindings[index];
   const bool is_lock = binding.type == BindingType::lock;
   // The end of a transaction releases its locks, and also frees an index that is only issued.
-  if (binding.has_deferred_end || (is_lock && binding.transaction != 0)) {
+  if (binding.has_deferred_end || (is_lock && binding.has_transaction)) {
     return;
   }
   const Handle handle = make_handle(binding.generation, index);
@@ -419,7 +420,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   Event notice = event.event;
   const HandleBinding* const binding = find_binding(notice.context);
   if (binding == nullptr ||
-      (notice.type == EventType::blocking && binding->get_lock() != notice.lock)) {
+      (notice.type == EventType::blocking && binding->get_lock(context_.engine) != notice.lock)) {
     return;  // The lock has ended since.
   }
   if (notice.type == EventType::blocking) {
@@ -432,8 +433,8 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
 [[gnu::flatten]] void Dispatcher::handle_lock_end(void* notice_context) {
   if (notice_context != nullptr) {
     const auto [client_id, index] = BindingKey::decode(notice_context);
-    context_.clients[client_id]->bindings.free(index);
     context_.clients[client_id]->conversions.remove_lock(index);
+    context_.clients[client_id]->bindings.free(index);
     context_.clients[client_id]->unconfirmed_adoptions.erase(index);
     context_.upgrades.revoke_offer(notice_context);
   }

@@ -29,10 +29,11 @@ Status OperationExecutor::convert_lock() {
   }
   const PoolIndex index = get_handle_index(operation_.lock);
   context_.upgrades.revoke_offer(BindingKey{client_.id, index}.encode());
+  client_.conversions.pack_ended_conversions(engine_);
   Conversion& conversion = client_.conversions.find_or_add_conversion(index);
   confirm_conversion(index);  // The client has not withdrawn that grant, so it has received it.
   complete_conversion(*binding, conversion);
-  const LockRecord& record = engine_.get_lock_record(binding->get_lock());
+  const LockRecord& record = engine_.get_lock_record(binding->get_lock(engine_));
   if (record.request != 0) {
     return make_pending_request_error(LockId{operation_.lock});
   }
@@ -52,16 +53,16 @@ Status OperationExecutor::convert_lock() {
     return {};
   }
   if (operation_.has_flag(kInvalidateValueFlag)) {
-    static_cast<void>(
-        engine_.prepare_rollback(binding->get_lock(), operation_.mode, /*invalidate_value=*/true));
+    static_cast<void>(engine_.prepare_rollback(binding->get_lock(engine_), operation_.mode,
+                                               /*invalidate_value=*/true));
   }
   // A try-lock takes no position, so it waits in the WriteBarrier.
   if (const RequestOptions options = operation_.get_request_options();
       binding->has_deferred_conversion && !is_at_least(conversion.prior_mode, conversion.mode) &&
       !options.no_wait && options.timeout != Duration::zero()) [[unlikely]] {
     client_.raise_max_mode(*binding, operation_.mode);
-    return engine_.request_conversion_behind_writes(binding->get_lock(), operation_.mode, options,
-                                                    get_target());
+    return engine_.request_conversion_behind_writes(binding->get_lock(engine_), operation_.mode,
+                                                    options, get_target());
   }
   return defer_conversion(*binding, conversion) ? Status() : start_conversion(*binding);
 }
@@ -78,17 +79,17 @@ Status OperationExecutor::resume_conversion() {
     operation_.argument = std::max(timeout - delay, Duration(1)).count();
   }
   end_deferral(*binding, *conversion);
-  static_cast<void>(engine_.end_acknowledgement(binding->get_lock()));
+  static_cast<void>(engine_.end_acknowledgement(binding->get_lock(engine_)));
   return start_conversion(*binding);
 }
 
 Status OperationExecutor::start_conversion(HandleBinding& binding) {
   client_.raise_max_mode(binding, operation_.mode);
   if (operation_.has_flag(kRevertFlag)) [[unlikely]] {
-    return engine_.revert_conversion(binding.get_lock(), operation_.mode,
+    return engine_.revert_conversion(binding.get_lock(engine_), operation_.mode,
                                      operation_.get_request_options(), get_target());
   }
-  return engine_.request_conversion(binding.get_lock(), operation_.mode,
+  return engine_.request_conversion(binding.get_lock(engine_), operation_.mode,
                                     operation_.get_request_options(), get_target());
 }
 
@@ -101,11 +102,12 @@ bool OperationExecutor::defer_conversion(HandleBinding& binding, Conversion& con
   }
   ++conversion.deferred_count;
   binding.has_deferred_conversion = true;
-  if (client_.bindings.contains(binding.transaction) &&
-      client_.bindings[binding.transaction].type == BindingType::transaction) {
-    client_.bindings[binding.transaction].has_deferred_conversion = true;
+  if (const PoolIndex transaction = client_.conversions.get_transaction(binding);
+      client_.bindings.contains(transaction) &&
+      client_.bindings[transaction].type == BindingType::transaction) {
+    client_.bindings[transaction].has_deferred_conversion = true;
   }
-  static_cast<void>(engine_.set_deferred_down_conversion(binding.get_lock(), true));
+  static_cast<void>(engine_.set_deferred_down_conversion(binding.get_lock(engine_), true));
   return true;
 }
 
@@ -115,7 +117,7 @@ void OperationExecutor::end_deferral(HandleBinding& binding, Conversion& convers
   }
   binding.has_deferred_conversion = --conversion.deferred_count != 0;
   static_cast<void>(engine_.set_deferred_down_conversion(
-      binding.get_lock(), binding.has_deferred_conversion || binding.has_deferred_end));
+      binding.get_lock(engine_), binding.has_deferred_conversion || binding.has_deferred_end));
 }
 
 void OperationExecutor::complete_deferred_conversion(const Status& failure) {
@@ -125,11 +127,12 @@ void OperationExecutor::complete_deferred_conversion(const Status& failure) {
     report_outcome(failure);  // The lock has ended, or this conversion has had its outcome.
   } else if (HandleBinding& binding = client_.bindings[index]; is_local_conversion(*conversion)) {
     context_.ports.push_event(
-        get_target(), {.type = EventType::granted,
-                       .status = operation_.has_flag(kAcknowledgeFlag) ? StatusCode::unacknowledged
-                                                                       : StatusCode::ok,
-                       .mode = operation_.mode,
-                       .fencing_token = engine_.get_lock_record(binding.get_lock()).fencing_token});
+        get_target(),
+        {.type = EventType::granted,
+         .status =
+             operation_.has_flag(kAcknowledgeFlag) ? StatusCode::unacknowledged : StatusCode::ok,
+         .mode = operation_.mode,
+         .fencing_token = engine_.get_lock_record(binding.get_lock(engine_)).fencing_token});
   } else {
     report_outcome(failure);
     end_deferral(binding, *conversion);
@@ -145,8 +148,8 @@ void OperationExecutor::complete_conversion(const HandleBinding& binding,
     OperationExecutor(context_, client_, *conversion.deferred_operation)
         .complete_deferred_conversion(make_cancellation_error());
   }
-  if (engine_.has_request(binding.get_lock())) {
-    static_cast<void>(engine_.end_acknowledgement(binding.get_lock()));
+  if (engine_.has_request(binding.get_lock(engine_))) {
+    static_cast<void>(engine_.end_acknowledgement(binding.get_lock(engine_)));
   }
 }
 
@@ -176,7 +179,7 @@ bool OperationExecutor::cancel_deferred_conversions(const HandleBinding* binding
     if (deferred.type != OperationType::convert || lock == nullptr) {
       return;
     }
-    const LockRecord& record = engine_.get_lock_record(lock->get_lock());
+    const LockRecord& record = engine_.get_lock_record(lock->get_lock(engine_));
     if (record.transaction == get_record_index(binding->get_transaction()) &&
         (!record.is_attached || operation_.type == OperationType::cancel_requests)) {
       cancel_conversion(deferred.lock);
@@ -188,7 +191,7 @@ bool OperationExecutor::cancel_deferred_conversions(const HandleBinding* binding
 Mode OperationExecutor::get_application_mode(PoolIndex index) {
   const HandleBinding& binding = client_.bindings[index];
   if (!binding.has_deferred_conversion) [[likely]] {
-    return engine_.get_held_mode(binding.get_lock()).value_or(Mode::NL);
+    return engine_.get_held_mode(binding.get_lock(engine_)).value_or(Mode::NL);
   }
   const Conversion& conversion = *client_.conversions.find_conversion(index);
   return is_local_conversion(conversion) ? conversion.mode : conversion.prior_mode;
@@ -216,7 +219,7 @@ void OperationExecutor::withdraw_conversion() {
     return;
   }
   if (operation_.size != 0) {
-    static_cast<void>(engine_.remove_persistence(binding->get_lock()));
+    static_cast<void>(engine_.remove_persistence(binding->get_lock(engine_)));
     return;
   }
   if (conversion->number != operation_.argument) {
@@ -224,15 +227,15 @@ void OperationExecutor::withdraw_conversion() {
   }
   complete_conversion(*binding, *conversion);
   if (binding->has_deferred_conversion) {
-    static_cast<void>(engine_.cancel_request(binding->get_lock()));
+    static_cast<void>(engine_.cancel_request(binding->get_lock(engine_)));
     return;  // The conversion cannot have been granted.
   }
   conversion->needs_confirmation = false;
   if (conversion->adds_persistence) {
-    static_cast<void>(engine_.remove_persistence(binding->get_lock()));
+    static_cast<void>(engine_.remove_persistence(binding->get_lock(engine_)));
   }
   if (!is_at_least(conversion->prior_mode, conversion->mode)) {
-    static_cast<void>(engine_.restore_mode(binding->get_lock(), conversion->prior_mode));
+    static_cast<void>(engine_.restore_mode(binding->get_lock(engine_), conversion->prior_mode));
   }
 }
 
@@ -249,7 +252,7 @@ void OperationExecutor::confirm_conversion(PoolIndex index) {
                             .lock = make_handle(binding.generation, index)};
   if (!OperationExecutor(context_, client_, down_conversion)
            .defer_conversion(binding, *conversion)) {
-    static_cast<void>(engine_.restore_mode(binding.get_lock(), conversion->mode));
+    static_cast<void>(engine_.restore_mode(binding.get_lock(engine_), conversion->mode));
   }
   conversion->prior_mode = Mode::PW;
 }

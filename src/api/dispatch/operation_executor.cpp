@@ -238,7 +238,7 @@ Port& OperationExecutor::require_port(std::uint64_t id) const {
 
 LockId OperationExecutor::get_lock() const {
   const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
-  return binding != nullptr ? binding->get_lock() : LockId::none;
+  return binding != nullptr ? binding->get_lock(engine_) : LockId::none;
 }
 
 TransactionHandle OperationExecutor::get_transaction() const {
@@ -326,7 +326,7 @@ Status OperationExecutor::request_lock() {
   const auto complete_binding = [&](LockId new_lock) {
     HandleBinding* const binding = client_.find_binding(handle, BindingType::lock);
     if (binding != nullptr && new_lock != LockId::none) [[likely]] {
-      binding->engine_id = static_cast<std::uint64_t>(new_lock);
+      binding->set_lock(new_lock);
     } else if (binding != nullptr) {
       client_.bindings.free(get_handle_index(handle));
       client_.unconfirmed_adoptions.erase(get_handle_index(handle));
@@ -377,11 +377,12 @@ Status OperationExecutor::release_lock() {
   }
   // A lock that was never granted covers no write.
   if (client_.write_barrier.has_writes(WriteBarrier::kAllQueues) &&
-      engine_.get_held_mode(binding->get_lock()) && defer_end(*binding)) {
-    static_cast<void>(engine_.prepare_release(binding->get_lock()));
+      engine_.get_held_mode(binding->get_lock(engine_)) && defer_end(*binding)) {
+    static_cast<void>(engine_.prepare_release(binding->get_lock(engine_)));
     return {};
   }
-  return engine_.release_lock(binding->get_lock(), operation_.get_release_options(), get_target());
+  return engine_.release_lock(binding->get_lock(engine_), operation_.get_release_options(),
+                              get_target());
 }
 
 Status OperationExecutor::read_value() {
@@ -389,7 +390,7 @@ Status OperationExecutor::read_value() {
   INTERLOCK_RETURN_IF_ERROR(value.get_status());
   const HandleBinding& binding = *client_.find_binding(operation_.lock, BindingType::lock);
   return write_reply(Result(ValueReply{
-      *value, binding.has_deferred_conversion || engine_.has_request(binding.get_lock())}));
+      *value, binding.has_deferred_conversion || engine_.has_request(binding.get_lock(engine_))}));
 }
 
 Status OperationExecutor::acknowledge_release() {
@@ -419,7 +420,7 @@ Status OperationExecutor::acknowledge_release() {
                                  .sequence = id.sequence});
   if (started.is_ok()) {
     binding.type = BindingType::transaction;
-    binding.engine_id = static_cast<std::uint64_t>(started->handle);
+    binding.set_transaction(started->handle);
     binding.notice_context = operation_.notice_context;
   }
   return started.get_status();
@@ -521,8 +522,7 @@ Status OperationExecutor::close_queue() {
   if (client_.queue_ports.erase(port.id) == 0) {
     throw SessionError("close_queue names a session");
   }
-  for (const PoolIndex index : client_.conversions.select_locks(
-           [&](const Conversion& conversion) { return conversion.port == port.id; })) {
+  for (const PoolIndex index : client_.conversions.list_unconfirmed_locks(port.id)) {
     confirm_conversion(index);
   }
   context_.remove_port(port);
@@ -563,7 +563,7 @@ Status OperationExecutor::complete_recovery() {
   const auto member = static_cast<MemberId>(operation_.argument);
   INTERLOCK_RETURN_IF_ERROR(engine_.complete_recovery(member));
   context_.membership_feed.record_recovery(get_incarnation(member));
-  context_.adopted_locks.record_completion();
+  context_.adopted_locks.record_completion(engine_);
   return {};
 }
 

@@ -10,7 +10,8 @@ namespace interlock::detail {
   void* const key = engine_.get_notice_context(lock);
   const PoolIndex index = BindingKey::decode(key).index;
   ClientState& client = port.owner;
-  if (client.conversions.find_conversion(index) != nullptr || offers_.contains(key)) {
+  if (client.bindings[index].conversion_storage != ConversionStorage::none ||
+      offers_.contains(key)) {
     return;
   }
   revoke_offer(port.upgrade_key);
@@ -33,7 +34,7 @@ namespace interlock::detail {
   ClientState& client = port->owner;
   if (HandleBinding* const binding = client.find_binding(handle, BindingType::lock);
       mode && binding != nullptr) {
-    engine_.add_upgrade(binding->get_lock(), *mode);
+    engine_.add_upgrade(binding->get_lock(engine_), *mode);
     client.raise_max_mode(*binding, *mode);
   }
 }

@@ -79,8 +79,8 @@ bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& c
       client.bindings.scan(binding_cursor_, admin::kSliceSize, [&](PoolIndex index) {
         if (const HandleBinding& binding = client.bindings[index];
             binding.type == BindingType::lock) {
-          has_transaction_lock_ |= binding.transaction != 0;
-          is_waiting |= context.engine.has_request(binding.get_lock());
+          has_transaction_lock_ |= binding.has_transaction;
+          is_waiting |= context.engine.has_request(binding.get_lock(context.engine));
         }
       });
   if (cursor && !is_waiting) {

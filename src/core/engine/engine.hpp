@@ -168,7 +168,8 @@ class Engine {
   Status end_acknowledgement(LockId lock);
   // Returns the lock that request_at_least() would reuse, or LockId::none.
   Result<LockId> find_strongest_lock(TransactionHandle transaction, std::string_view name);
-  // These four need a lock that exists.
+  // These five need a lock that exists.
+  LockId get_lock_id(PoolIndex index) const;
   const LockRecord& get_lock_record(LockId lock) const;
   std::optional<Mode> get_held_mode(LockId lock) const;
   bool has_request(LockId lock) const;
