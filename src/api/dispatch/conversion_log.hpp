@@ -57,7 +57,6 @@ class ConversionLog {
   }
   // Returns the locks whose conversion needs a confirmation from `port`. Reads every record.
   std::vector<PoolIndex> list_unconfirmed_locks(PortId port) const;
-  void trim_memory(TrimBudget& budget) { records_.trim_memory(budget); }
 
  private:
   struct Record {

@@ -26,6 +26,13 @@ struct DispatchContext {
   void publish_completions();
   void remove_port(const Port& port);
   MembershipReply get_membership() const;
+  // Calls run(), and returns how many more operations the locks that it ended count as. The end of
+  // one transaction releases up to a slice of them.
+  std::size_t measure_extra_work(auto&& run) {
+    const std::uint64_t prior_count = ended_lock_count;
+    run();
+    return (ended_lock_count - prior_count) / 2;
+  }
   // Sets the fields of `page` that clients read after the stop, unless that has been published.
   void record_final_state();
 
@@ -41,6 +48,7 @@ struct DispatchContext {
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   std::function<void()> route_events;  // See Dispatcher::route_events().
+  std::uint64_t ended_lock_count = 0;
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::deque<CompletedWrite> completed_writes{};

@@ -300,8 +300,10 @@ bool Dispatcher::run_operations() {
         context_.active_sessions.activate_session(*submission.session);
         prefetch_next_request(context_.engine, client);
         update_wake_rank(context_.now, submission.session->port, submission.operation);
-        OperationExecutor(context_, client, submission.operation)
-            .run_submitted(*submission.session, submission.payload);
+        count += context_.measure_extra_work([&] {
+          OperationExecutor(context_, client, submission.operation)
+              .run_submitted(*submission.session, submission.payload);
+        });
         if (may_cancel_request(submission.operation.type)) {
           context_.ports.record_cancel();
         }
@@ -364,9 +366,12 @@ bool Dispatcher::clean_closed_clients() {
             "an attached recovery handler ended with adopted write locks after "
             "complete_recovery(), so a recovery of this node must finish its repair");
       }
-      connection->cleanup_cursor =
-          client.bindings.scan(*connection->cleanup_cursor, kCleanupSliceSize,
-                               [&](PoolIndex index) { end_binding(client, index); });
+      ScanCursor& cursor = connection->cleanup_cursor;
+      for (std::size_t count = 0; count < kCleanupSliceSize && cursor; ++count) {
+        cursor = client.bindings.scan(*cursor, 1, [&](PoolIndex index) {
+          count += context_.measure_extra_work([&] { end_binding(client, index); });
+        });
+      }
     }
     if (connection->cleanup_cursor || client.bindings.get_size() != 0) {
       return false;
@@ -433,6 +438,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
 [[gnu::flatten]] void Dispatcher::handle_lock_end(void* notice_context) {
   if (notice_context != nullptr) {
     const auto [client_id, index] = BindingKey::decode(notice_context);
+    ++context_.ended_lock_count;
     context_.clients[client_id]->conversions.remove_lock(index);
     context_.clients[client_id]->bindings.free(index);
     context_.clients[client_id]->unconfirmed_adoptions.erase(index);

@@ -114,7 +114,7 @@ class Dispatcher final : private RequesterObserver {
   void start_polling(Connection& connection);
   // Returns false if the client has submitted meanwhile.
   bool try_stop_polling(Connection& connection);
-  // Returns the number of operations that it ran.
+  // Returns the number of operations that it ran, with their extra work.
   std::size_t run_client(Connection& connection, std::size_t max_count);
   void close_client(Connection& connection, std::string_view reason);
   // Ends a slice of the locks of closed clients, and removes those that have none left.

@@ -25,14 +25,13 @@ void Dispatcher::run_operations_before(MonotonicTime time) {
     return client->is_closed ? kNever : client->reader.get_next_call_time();
   };
   const std::size_t initial_count = merged_operation_count_;
-  for (; !merged_clients_.empty() && merged_operation_count_ < kMaxMergedOperationCount &&
-         !context_.page.stop.is_stopped();
-       ++merged_operation_count_) {
+  while (!merged_clients_.empty() && merged_operation_count_ < kMaxMergedOperationCount &&
+         !context_.page.stop.is_stopped()) {
     const ClientState* const client = std::ranges::min(merged_clients_, {}, get_next_time);
     if (get_next_time(client) >= time) {
       break;
     }
-    run_client(*connections_[client->id], 1);
+    merged_operation_count_ += std::max<std::size_t>(run_client(*connections_[client->id], 1), 1);
   }
   if (merged_operation_count_ != initial_count) {
     context_.publisher.revoke_displaced_delegations();

@@ -482,7 +482,8 @@ void OperationExecutor::run_deferred_operations(DispatchContext& context) {
     const auto run_deferred = [&](Operation& deferred) {
       OperationExecutor executor(context, *write.client, deferred);
       executor.was_deferred_ = true;
-      executor.run_internal();
+      remaining_count -=
+          std::min(remaining_count, context.measure_extra_work([&] { executor.run_internal(); }));
     };
     if (!write.client->write_barrier.end_write(write.queue, write.number, remaining_count,
                                                run_deferred)) {
