@@ -136,3 +136,13 @@ def test_network_faults_reach_the_node_of_session_processes(model):
         "--rate", 1000, "--resources", 20_000, "--warmup", 0.2, "--duration", 4,
         faults=["drop:2@0.1", "isolate:2@0.5", "heal:2@3.5"])
     assert report["eviction_count"] == 1
+
+
+def test_faults_of_each_voter_evict_nobody():
+    faults = ["kill-voter:0@0.2", "restart-voter:0@1.4", "pause-voter:1@3", "resume-voter:1@4.2",
+              "restart-voter:2@4.8"]
+    report = run_checked_bench("--workload", "ticketing", *LOAD, "--voters", 3, "--duration", 5,
+                               faults=faults)
+    assert [fault["action"] for fault in report["faults"]] == [
+        fault.split(":")[0] for fault in faults]
+    assert report["eviction_count"] == 0

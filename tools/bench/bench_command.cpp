@@ -101,12 +101,17 @@ void add_load_options(CLI::App& command, bench::Options& options) {
 
 void add_fault_options(CLI::App& command, bench::Options& options) {
   command
+      .add_option("--voters", options.voter_count, "1 for the disk service, or 3 for voters (1)")
+      ->type_name("COUNT")
+      ->check(CLI::IsMember({1, 3}));
+  command
       .add_option(
           "--fault", options.faults,
-          fmt::format("ACTION is one of {}; NODES is a list of IDs, or `master` for that of "
-                      "the hot table; SECONDS count from the start of the measured window; "
-                      "the fault repeats every PERIOD seconds",
-                      fmt::join(bench::kFaultActionNames, ", ")))
+          fmt::format(
+              "ACTION is one of {}; NODES is a list of node or voter IDs, or `master` for that of "
+              "the hot table; SECONDS count from the start of the measured window; "
+              "the fault repeats every PERIOD seconds",
+              fmt::join(bench::kFaultActionNames, ", ")))
       ->type_name("ACTION:NODES@SECONDS[/PERIOD]");
   add_number(command, "--recovery-handler-ms", options.recovery_handler_ms, 0, 6e5,
              "Give every node a recovery handler that takes this long, and adopts nothing");

@@ -4,6 +4,7 @@
 
 #include "bench/clock.hpp"
 #include "bench/parsing.hpp"
+#include "config/cluster_config.hpp"
 
 namespace interlock::bench {
 
@@ -17,14 +18,16 @@ Result<Fault> parse_fault(std::string_view action, std::string_view nodes, Durat
                             fmt::join(kFaultActionNames, ", "));
   }
   Fault fault{static_cast<FaultAction>(name - kFaultActionNames.begin()), 0, offset};
+  const bool is_on_voters = fault.action >= FaultAction::kill_voter;
+  const std::size_t max_id = (is_on_voters ? kVoterCount : node_count) - 1;
   for (auto count = std::count(nodes.begin(), nodes.end(), ',') + 1; count > 0; --count) {
     const std::string_view text = take_prefix(nodes, ',');
-    const std::optional<std::size_t> node = parse_number(text, node_count - 1);
+    const std::optional<std::size_t> node = parse_number(text, max_id);
     if (!node) {
-      return make_usage_error("node {} is not an integer from 0 to {}", quote_text(text),
-                              node_count - 1);
+      return make_usage_error("{} {} is not an integer from 0 to {}",
+                              is_on_voters ? "voter" : "node", quote_text(text), max_id);
     }
-    fault.nodes |= get_node_bit(*node);
+    (is_on_voters ? fault.voters : fault.nodes) |= get_node_bit(*node);
   }
   return fault;
 }
@@ -48,6 +51,9 @@ Result<FaultOption> parse_fault_option(std::string_view text, std::size_t node_c
       parse_fault(action, is_on_master ? "0" : nodes, make_duration(*seconds), node_count);
   if (!fault.is_ok()) {
     return fault.get_status();
+  }
+  if (is_on_master && fault->voters != 0) {
+    return make_usage_error("the voters have no master");
   }
   fault->is_on_master = is_on_master;
   return FaultOption{*fault, make_duration(period_seconds)};

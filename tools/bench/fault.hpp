@@ -20,19 +20,25 @@ enum class FaultAction : std::uint8_t {
   starve,
   drop,
   drain,
-  undrain
+  undrain,
+  kill_voter,
+  restart_voter,
+  pause_voter,
+  resume_voter,
 };
 
 // Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 11> kFaultActionNames{
-    "kill",  "restart", "pause", "resume", "isolate", "heal",
-    "leave", "starve",  "drop",  "drain",  "undrain"};
+inline constexpr std::array<std::string_view, 15> kFaultActionNames{
+    "kill",    "restart",    "pause",         "resume",      "isolate",
+    "heal",    "leave",      "starve",        "drop",        "drain",
+    "undrain", "kill-voter", "restart-voter", "pause-voter", "resume-voter"};
 
 struct Fault {
   FaultAction action = FaultAction::kill;
   NodeMask nodes = 0;
   Duration offset{};
   bool is_on_master = false;  // Of the workload's hot name, which only a running cluster knows.
+  NodeMask voters = 0;        // A fault has either these or `nodes`.
 
   NodeMask resolve_nodes(NodeId master) const {
     return is_on_master ? get_node_bit(master) : nodes;
@@ -44,7 +50,8 @@ struct FaultOption {
   Duration period{};  // 0 for a fault that happens once.
 };
 
-// `action` is in any letter case, and `nodes` is a comma-separated list of IDs below `node_count`.
+// `action` is in any letter case, and `nodes` is a comma-separated list of IDs below `node_count`,
+// or of voter IDs.
 Result<Fault> parse_fault(std::string_view action, std::string_view nodes, Duration offset,
                           std::size_t node_count);
 

@@ -40,8 +40,9 @@ std::optional<history::FaultAction> get_recorded_action(FaultAction action) {
 
 class Coordinator {
  public:
-  explicit Coordinator(const Plan& plan)
+  Coordinator(const Plan& plan, std::vector<ChildProcess>& voters)
       : plan_(plan),
+        voters_(voters),
         workers_(plan.node_count),
         tracker_(plan.node_count, *state_),
         fault_history_(
@@ -179,8 +180,24 @@ class Coordinator {
     const MonotonicTime now = read_clock();
     tracker_.add_fault(fault, now);
     visit_nodes(fault.nodes, [&](NodeId node) { inject_node_fault(fault, node, now); });
+    visit_nodes(fault.voters, [&](NodeId voter) { inject_voter_fault(fault.action, voter); });
     ++state_->version;
     reap_workers();
+  }
+
+  // The history has no record of it, so the checker accepts no eviction or loss that follows.
+  void inject_voter_fault(FaultAction action, std::size_t voter_id) {
+    ChildProcess& voter = voters_.at(voter_id);
+    if (action == FaultAction::pause_voter || action == FaultAction::resume_voter) {
+      voter.send_signal(action == FaultAction::pause_voter ? SIGSTOP : SIGCONT);
+      return;
+    }
+    voter.send_signal(SIGKILL);
+    if (action == FaultAction::restart_voter) {
+      voter.wait_for_exit(kFinishTimeout);
+      voter = take_value(start_voter(plan_.config_file, voter_id,
+                                     plan_.get_log_file(fmt::format("voter-{}", voter_id))));
+    }
   }
 
   void inject_node_fault(const Fault& fault, NodeId node, MonotonicTime now) {
@@ -225,6 +242,11 @@ class Coordinator {
       case FaultAction::drain:
       case FaultAction::undrain:
         return start_operator_command(fault.action, node);
+      case FaultAction::kill_voter:
+      case FaultAction::restart_voter:
+      case FaultAction::pause_voter:
+      case FaultAction::resume_voter:
+        return;
     }
   }
 
@@ -291,6 +313,7 @@ class Coordinator {
   }
 
   const Plan& plan_;
+  std::vector<ChildProcess>& voters_;
   SharedRunState state_;
   std::vector<std::optional<ChildProcess>> workers_;
   NodeMask killed_nodes_ = 0;      // Signalled, and not yet reaped.
@@ -306,12 +329,18 @@ class Coordinator {
 Outcome run_local_cluster(const Plan& plan) {
   std::optional<ClusterConfig> config;
   std::optional<ChildProcess> disk;
+  std::vector<ChildProcess> voters;
   if (plan.options.backend == BackendKind::interlock) {
-    config = take_value(prepare_local_cluster(plan.config_file.parent_path(), plan.node_count));
+    config = take_value(prepare_local_cluster(plan.config_file.parent_path(), plan.node_count,
+                                              plan.options.voter_count));
     if (plan.has_session_processes() && plan.options.recovery_handler_ms) {
       apply_config_settings(plan.config_file, {"sessions.has_recovery_handler=true"});
     }
     apply_config_settings(plan.config_file, plan.options.config_settings);
+  }
+  if (config && config->has_voters()) {
+    voters = take_value(start_voters(plan.config_file, plan.work_directory));
+  } else if (config) {
     Result<ChildProcess> process = start_disk(plan.config_file, plan.get_log_file("disk"));
     if (!process.is_ok()) {
       throw Failure(fmt::format("{}:\n{}", process.get_status().get_message(),
@@ -320,9 +349,10 @@ Outcome run_local_cluster(const Plan& plan) {
     disk = *std::move(process);
   }
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  Coordinator coordinator(plan);
+  Coordinator coordinator(plan, voters);
   Outcome outcome = coordinator.run_workers();
   disk.reset();
+  voters.clear();
   // The next run may need the IDs of the session processes, which die with their workers.
   for (const MonotonicTime deadline = read_clock() + kFinishTimeout;
        plan.has_session_processes() && read_clock() < deadline;) {

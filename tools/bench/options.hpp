@@ -58,6 +58,7 @@ struct Options {
   std::optional<std::uint32_t> worker_count;
 
   std::optional<std::uint32_t> node_count;
+  std::uint32_t voter_count = 1;
   std::optional<double> request_rate;
   std::vector<std::string> rate_changes;  // RATE@SECONDS.
   std::optional<std::uint32_t> session_count;

@@ -224,6 +224,11 @@ void plan_faults(Plan& plan) {
       [](const Fault& left, const Fault& right) { return left.offset < right.offset; });
   require_usage(!plan.options.recovery_handler_ms || !plan.is_across_hosts(),
                 "--recovery-handler-ms needs a local cluster, without --config");
+  const bool has_voters = plan.options.voter_count != 1;
+  require_usage(!has_voters || !plan.is_across_hosts(),
+                "--voters needs a local cluster, without --config");
+  require_usage(has_voters || std::ranges::none_of(plan.faults, &Fault::voters),
+                "a fault of a voter needs --voters 3");
   if (!plan.faults.empty()) {
     require_usage(
         plan.options.backend == BackendKind::interlock && plan.options.compared_backends.empty(),

@@ -242,7 +242,7 @@ void add_faults(json& report, const Plan& plan, const Outcome& outcome) {
   bool is_complete = true;
   for (const FaultOutcome& each : outcome.faults) {
     json nodes = json::array();
-    visit_nodes(each.fault.nodes, [&](NodeId node) { nodes.push_back(node); });
+    visit_nodes(each.fault.nodes | each.fault.voters, [&](NodeId node) { nodes.push_back(node); });
     faults.push_back({{"action", kFaultActionNames.at(static_cast<std::size_t>(each.fault.action))},
                       {"nodes", nodes},
                       {"time_s", express_duration(each.fault.offset - plan.window_start, 1s)},
