@@ -6,6 +6,11 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="interlock"}', values: 1x30}
+      - {series: 'interlock_voter_voting{instance="v0"}', values: 1x30}
+      - {series: 'interlock_voter_voting{instance="v1"}', values: 1x30}
+      - {series: 'interlock_voter_voting{instance="v2"}', values: 1x30}
+      - {series: 'interlock_voter_unreachable_peers', values: 0x30}
+      - {series: 'interlock_voter_store_age_seconds', values: 0x30}
       - {series: 'interlock_member', values: 1x30}
       - {series: 'interlock_lease_valid', values: 1x30}
       - {series: 'interlock_rebuild_age_seconds', values: 0x30}
@@ -32,6 +37,10 @@ tests:
     interval: 30s
     input_series:
       - {series: 'up{job="interlock"}', values: 0x30}
+      - {series: 'interlock_voter_voting{instance="v0"}', values: 1x30}
+      - {series: 'interlock_voter_voting{instance="v1"}', values: 1x30}
+      - {series: 'interlock_voter_unreachable_peers', values: 0x30}
+      - {series: 'interlock_voter_store_age_seconds', values: 6x30}
       - {series: 'interlock_member', values: 1x30}
       - {series: 'interlock_lease_valid', values: 0x30}
       - {series: 'interlock_rebuild_age_seconds', values: 11x30}
@@ -53,4 +62,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 14m
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 13}]

@@ -15,6 +15,7 @@ import pytest
 from support.cluster import REPOSITORY, TOLERANT_TIMING, Cluster, reserve_port, run_interlock
 from support.disk_access import read_bytes, write_bytes
 from support.operator_commands import HOSTILE_BYTES, connect_session, get_report, run_operator
+from support.voter_cluster import create_voter_cluster
 from support.waiting import TIMEOUT, wait_until
 
 DEPLOY_DIRECTORY = REPOSITORY / "deploy"
@@ -148,6 +149,9 @@ def test_idle_and_malformed_connections_keep_no_client_out(cluster):
 
 def test_manual_alert_rules_and_dashboard_name_the_real_metrics(cluster):
     text = send_request(cluster)[1] + send_request(cluster, is_disk=True)[1]
+    with create_voter_cluster(1) as voter_cluster:
+        voter_cluster.start_voter(0)
+        text += voter_cluster.read_voter_metrics(0)
     families = set(re.findall(r"^# TYPE (\w+)", text, re.M))
 
     def find_families(path):

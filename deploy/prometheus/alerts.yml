@@ -81,3 +81,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 flush latency of the disk is over 100 ms. Check its device."
+
+      - alert: InterlockRedundancyLost
+        expr: sum(interlock_voter_voting) < 3 or max(interlock_voter_unreachable_peers) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The loss of another voter may stop all locking. Run `interlock status`."
+
+      - alert: InterlockVoterDiskStalled
+        expr: interlock_voter_store_age_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store a change of the members. Check its disk."

@@ -24,6 +24,9 @@ std::string format_image_confirmation(const Json& report) {
 
 // Nothing stores the confirmation, so it cannot apply to a later start, or return with a snapshot.
 int run_image_confirmation(const OperatorOptions& options, const ClusterConfig& config) {
+  if (const Status status = require_image_backend(config); !status.is_ok()) {
+    return report_status(status);
+  }
   const MonotonicTime deadline = std::chrono::steady_clock::now() + options.get_timeout();
   admin::RecordClient disk(config, options.get_timeout());
   admin::ClusterClient client(config, load_current_keys(config.key_file).keys,

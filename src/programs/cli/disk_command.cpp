@@ -1,5 +1,5 @@
 // `interlock disk`: runs the block-file service.
-#include "cli/command.hpp"
+#include "cli/operator_support.hpp"
 #include "disk/service_launcher.hpp"
 
 namespace interlock::cli {
@@ -10,8 +10,8 @@ CommandRunner define_disk_command(CLI::App& command) {
   add_config_option(command, *config_file);
   return [config_file] {
     const Result<ClusterConfig> config = load_config(*config_file);
-    return report_status(config.is_ok() ? disk::execute_service(*config, *config_file)
-                                        : config.get_status());
+    const Status status = config.is_ok() ? require_image_backend(*config) : config.get_status();
+    return report_status(status.is_ok() ? disk::execute_service(*config, *config_file) : status);
   };
 }
 

@@ -183,6 +183,13 @@ std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionI
   return std::max(count_locks(client, {.transaction = transaction}), orphan_count) - orphan_count;
 }
 
+Status require_image_backend(const ClusterConfig& config) {
+  return config.has_voters()
+             ? Status(StatusCode::invalid_argument,
+                      "this command is for disk.backend = image, and the cluster has voters")
+             : Status();
+}
+
 Result<MembershipRecord> change_node(
     admin::RecordClient& disk, const ClusterConfig& config, NodeId node,
     const std::function<bool(MembershipRecord&, WallTime)>& change) {

@@ -80,6 +80,9 @@ std::uint64_t count_transaction_orphans(admin::ClusterClient& client, Transactio
 // Leaves its orphans out.
 std::uint64_t count_transaction_locks(admin::ClusterClient& client, TransactionId transaction);
 
+// Refuses a configuration with voters, for a command that needs the disk service or its image.
+Status require_image_backend(const ClusterConfig& config);
+
 // Runs RecordClient::update_record(), but returns invalid_argument for a `node` that neither the
 // configuration nor the record names.
 Result<MembershipRecord> change_node(

@@ -1,14 +1,16 @@
-// `interlock voter` and `interlock confirm-voters`.
+// `interlock voter`, and the commands for the loss of voters: `confirm-voters` and `reset-voters`.
 #include <fmt/core.h>
 #include <sys/signalfd.h>
 
 #include "base/status_macros.hpp"
+#include "cli/accepted_record.hpp"
 #include "cli/operator_support.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/file_descriptor.hpp"
 #include "posix/scheduling_group.hpp"
 #include "posix/signals.hpp"
 #include "posix/system_call.hpp"
+#include "protocol/fencing_clock.hpp"
 #include "runtime/log_sink.hpp"
 #include "voter/voter_service.hpp"
 #include "voter/voter_status.hpp"
@@ -83,6 +85,52 @@ CommandRunner define_confirm_voters_command(CLI::App& command) {
   });
 }
 
+// As an accepted image does, the new record skips every epoch that the lost one may have used.
+Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
+                    std::optional<FencingToken> highest_token) {
+  INTERLOCK_RETURN_IF_ERROR(require_voters(config));
+  Result<AcceptanceSurvey> survey = survey_before_acceptance(config, /*has_highest_token=*/true);
+  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  const admin::StoredRecord& newest = survey->newest_record;
+  if (newest.revision == 0 && !highest_token) {
+    return {StatusCode::invalid_argument,
+            "no running node has a copy of the membership record; give `--highest-token` the "
+            "highest fencing token that your storage has seen"};
+  }
+  survey->highest_sequence = newest.revision;
+  highest_token = std::max(highest_token.value_or(0),
+                           FencingToken{newest.record.epoch} << FencingClock::kCounterBitCount);
+  disk::ImageMetadata metadata;
+  INTERLOCK_RETURN_IF_ERROR(
+      end_incarnations(config, *survey, highest_token, {.is_replaced_in_place = true}, metadata));
+  std::vector<MemberId> fences;
+  visit_nodes(~NodeMask{0},
+              [&](NodeId node) { fences.push_back(make_member_id(node, metadata.fences[node])); });
+  INTERLOCK_RETURN_IF_ERROR(voter::found_voters(
+      config, {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
+      std::move(fences), options.get_timeout()));
+  print_report(options, {{"revision", metadata.record.revision}}, [](const Json& /*report*/) {
+    return std::string("The voters have a new membership record, in which every node is fenced.\n");
+  });
+  return {};
+}
+
+CommandRunner define_reset_voters_command(CLI::App& command) {
+  auto options = std::make_shared<OperatorOptions>(OperatorOptions{.timeout_ms = 10'000});
+  auto highest_token = std::make_shared<std::optional<FencingToken>>();
+  command
+      .add_option("--highest-token", *highest_token,
+                  "The highest fencing token that your storage has seen; needed if no node runs")
+      ->type_name("TOKEN")
+      ->check(CLI::NonNegativeNumber);
+  return define_operator_command(command, *options, [=](admin::ClusterClient& client) {
+    return report_status(reset_voters(*options, client.get_config(), *highest_token));
+  });
+}
+
+const CommandRegistration kResetVotersCommand(
+    "reset-voters", "Give three empty voters a new membership record, which fences every node",
+    define_reset_voters_command);
 const CommandRegistration kVoterCommand("voter", "Run one of the three voters",
                                         define_voter_command);
 const CommandRegistration kConfirmVotersCommand(

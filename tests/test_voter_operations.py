@@ -1,0 +1,277 @@
+"""Starting, inspecting, replacing and recovering voters, and the storage that goes with them."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import tomllib
+
+import pytest
+
+from support.cluster import BINARY, TOLERANT_TIMING, run_interlock
+from support.operator_commands import get_codes
+from support.prepared_load import (Transaction, list_global_ids, prepare_transaction,
+                                   run_checked)
+from support.resp import RespClient, get_error_code
+from support.survival import check_survival
+from support.voter_cluster import VOTER_IDS, create_voter_cluster, start_voter_cluster
+from support.waiting import TIMEOUT, wait_until
+
+# Unfences at once, and fences once the file `may-fence` exists.
+AGENT = """#!/bin/sh
+case "$(cat)" in *action=on) exit 0 ;; esac
+test -e "$(dirname "$0")/may-fence"
+"""
+
+
+def prepare_orphan(client, global_id):
+    prepare_transaction(client, Transaction(global_id, [f"{global_id}/row"]))
+    run_checked(client, "TXN.END", "ORPHAN")
+
+
+def exchange_data(client, value):
+    """Writes `value` under a lock. Returns the previous value and the fencing token."""
+    token = int(client.run_command("LOCK.TOKEN", client.acquire_lock("row", "EX")))
+    previous_value = client.run_command("DISK.READ", 0, len(value))
+    assert client.run_command("DISK.WRITE", 0, value, "row") == "OK"
+    assert client.run_command("UNLOCKALL") == 1
+    return previous_value, token
+
+
+def run_command(cluster, *arguments, status):
+    result = run_interlock(*arguments, "--config", cluster.config_file)
+    assert result.returncode == status, result
+    return result.stderr
+
+
+def test_cluster_command_runs_three_voters_and_keeps_the_data():
+    with tempfile.TemporaryDirectory(prefix="interlock-") as directory:
+        arguments = ["cluster", "--nodes", "2", "--directory", directory]
+        for value, expected in ((b"one", bytes(3)), (b"two", b"one")):
+            with subprocess.Popen([BINARY, *arguments, "--voters", "3"],
+                                  stdout=subprocess.PIPE) as process:
+                try:
+                    assert process.stdout.readline() == b"ready\n"
+                    with RespClient(f"{directory}/node-1.sock") as client:
+                        assert exchange_data(client, value)[0] == expected
+                    result = run_interlock("status", "--config", f"{directory}/cluster.toml")
+                    assert result.stdout.count(" voting ") == 3, result
+                finally:
+                    process.terminate()
+            assert process.returncode == 0
+        assert "needs --voters 3" in run_interlock(*arguments).stderr
+
+
+def test_init_writes_voters_and_refuses_incomplete_storage(tmp_path):
+    def run_init(name, *options):
+        return run_interlock("init", "--config", tmp_path / name / "cluster.toml", "--node",
+                             "127.0.0.1,127.0.0.2", "--metrics-port", 9400, *options)
+
+    voters = ("--voter", "127.0.0.1,127.0.0.2,127.0.0.3")
+    assert run_init("rbd", *voters, "--rbd", "pool/image").returncode == 0
+    config = tomllib.loads((tmp_path / "rbd/cluster.toml").read_text())
+    assert (config["disk"]["rbd_pool"], config["disk"]["rbd_image"]) == ("pool", "image")
+    assert [config["voter"][1][key] for key in ("address", "metrics_address", "state_file")] == [
+        "127.0.0.2:7401", "127.0.0.2:9401", "voter-1.state"]
+    san = ("--san-device", "/dev/mapper/locks")
+    assert run_init("san", *voters, *san, "--fence-agent", "fence_scsi").returncode == 0
+    config = tomllib.loads((tmp_path / "san/cluster.toml").read_text())
+    assert config["node"][1]["fence_agent"] == "/usr/sbin/fence_scsi"
+    for options, message in (
+            (voters, "--voter needs --rbd"), ((*voters, *san), "requires --fence-agent"),
+            (("--voter", "127.0.0.1", "--rbd", "a/b"), "needs 3 [[voter]] tables"),
+            ((*voters, "--disk", "127.0.0.1"), "excludes"), ((), "--disk is required")):
+        result = run_init("refused", *options)
+        assert result.returncode == 2 and message in result.stderr, result
+    assert not (tmp_path / "refused").exists()
+
+
+def test_nothing_starts_before_format_and_format_overwrites_nothing():
+    with create_voter_cluster(1, TOLERANT_TIMING) as cluster:
+        assert "`interlock format`" in run_command(cluster, "node", "--id", 0, status=1)
+        assert "all voters must run" in run_command(cluster, "format", status=1)
+        for voter_id in VOTER_IDS:
+            cluster.start_voter(voter_id)
+        assert "no_quorum" in get_codes(
+            cluster.wait_for_voter_states("empty", "empty", "empty")["problems"])
+        device_file = cluster.directory / "disk.dev"
+        device_file.write_bytes(b"other data")
+        assert "never overwritten" in run_command(cluster, "format", status=2)
+        assert device_file.read_bytes() == b"other data"
+        device_file.unlink()
+        run_command(cluster, "format", status=0)
+        cluster.start_node(0)
+        assert "already formatted" in run_command(cluster, "format", status=2)
+        device_file.unlink()
+        assert "has a membership record already" in run_command(cluster, "format", status=2)
+        for arguments in (["disk"], ["confirm-image"]):
+            assert "the cluster has voters" in run_command(cluster, *arguments, status=2)
+
+
+def test_status_and_metrics_show_lost_redundancy():
+    with start_voter_cluster(1, TOLERANT_TIMING) as cluster:
+        assert cluster.wait_for_redundancy()["is_healthy"]
+        cluster.kill_voters(1)
+        report = cluster.wait_for_voter_states("voting", "unreachable", "voting")
+        assert get_codes(report["problems"]) == {"redundancy_lost"}
+        wait_until(lambda: "unreachable_peers 1\n" in cluster.read_voter_metrics(0),
+                   "voter 0 counts an unreachable peer")
+        assert "voter_voting 1\n" in cluster.read_voter_metrics(0)
+
+
+def test_voter_refuses_other_keys_clusters_and_state_files():
+    with start_voter_cluster(1, TOLERANT_TIMING) as cluster, create_voter_cluster(1) as other:
+        text = cluster.config_file.read_text()
+        wrong_file = cluster.directory / "wrong.toml"
+        first, second = cluster.voter_addresses[:2]
+        for wrong_text, message in (
+                (text.replace('"cluster.key"', f'"{other.directory}/cluster.key"'), "key file"),
+                (text.replace('cluster_id = "', 'cluster_id = "x'), "has cluster_id"),
+                (text.replace(first, "@").replace(second, first).replace("@", second),
+                 "has voter 1 at this address")):
+            wrong_file.write_text(wrong_text)
+            report = json.loads(cluster.run_operator("status", "--json", config_file=wrong_file,
+                                                     status=1, timeout=1).stdout)
+            assert not report["disk"]["is_available"]
+            assert message in report["problems"][0]["message"]
+        cluster.kill_voters(0)
+        shutil.copyfile(cluster.get_state_file(1), cluster.get_state_file(0))
+        assert "belongs to voter 1" in run_command(cluster, "voter", "--id", 0, status=2)
+
+
+def test_every_voter_is_replaced_online_and_a_returning_one_does_no_harm():
+    with start_voter_cluster(3) as cluster, check_survival(cluster) as check:
+        for voter_id in VOTER_IDS:
+            name = f"voter-{voter_id}"
+            cluster.kill_voters(voter_id)
+            old_text = cluster.config_file.read_text()
+            old_state = cluster.get_state_file(voter_id).rename(cluster.directory / "old.state")
+            new_file = cluster.directory / "new.toml"
+            new_file.write_text(old_text.replace(cluster.voter_addresses[voter_id],
+                                                 cluster.reserve_address()))
+            new_file.rename(cluster.config_file)
+            cluster.start_voter(voter_id)
+            wait_until(lambda: "voter_clients 5\n" in cluster.read_voter_metrics(voter_id),
+                       "three nodes and two voters have found the new address")
+            cluster.wait_for_redundancy()
+            check.load.wait_for_commits(cluster.node_ids)
+        old_file = cluster.directory / "old.toml"
+        old_file.write_text(old_text.replace("[[voter]]\nid = 2\n", (
+            f'[[voter]]\nid = 2\nstate_file = "{old_state}"\npid_file = "old.pid"\n')).replace(
+                "\nmetrics_address", "\n# metrics_address"))
+        cluster.config_files["old"] = old_file
+        old_process = cluster.spawn_process("old", "voter", "--id", 2)
+        wait_until(lambda: "another process has started" in cluster.read_log(name),
+                   "the old process has superseded the new one")
+        wait_until(lambda: "voting" in cluster.read_log("old"), "the old process has caught up")
+        cluster.wait_for_redundancy()
+        cluster.kill_voters(0)
+        check.load.wait_for_commits(cluster.node_ids, 50)
+        assert old_process.poll() is None
+
+
+def test_two_restarted_voters_wait_for_the_third_or_a_confirmation():
+    with start_voter_cluster(2) as cluster:
+        holder = cluster.connect(0)
+        holder.acquire_lock("held", "EX")
+        assert "applies only to 2" in cluster.run_operator("confirm-voters", status=1).stderr
+        cluster.kill_voters(*VOTER_IDS)
+        for voter_id in (0, 1):
+            cluster.start_voter(voter_id)
+        cluster.wait_for_voter_states("catching_up", "catching_up", "unreachable")
+        wait_until(lambda: not cluster.get_info(0)["lease_valid"], "the lease has lapsed")
+        cluster.run_operator("confirm-voters")
+        cluster.wait_for_members(cluster.node_ids)
+        assert not cluster.connect(1).can_lock("held")
+        cluster.get_state_file(2).unlink()
+        cluster.start_voter(2)
+        cluster.wait_for_redundancy()
+
+
+@pytest.mark.parametrize("are_nodes_running", [True, False])
+def test_reset_after_the_loss_of_two_states_keeps_data_and_raises_tokens(are_nodes_running):
+    with start_voter_cluster(2) as cluster:
+        prepare_orphan(cluster.connect(0), "xa")
+        _, token = exchange_data(cluster.connect(1), b"one")
+        assert "record already" in cluster.run_operator("reset-voters", status=2).stderr
+        cluster.kill_voters(*VOTER_IDS)
+        for voter_id in VOTER_IDS:
+            cluster.get_state_file(voter_id).unlink()
+            cluster.start_voter(voter_id)
+        assert "already formatted" in run_command(cluster, "format", status=2)
+        incarnations = cluster.get_incarnations(cluster.node_ids)
+        if are_nodes_running:
+            cluster.run_operator("reset-voters")
+        else:
+            cluster.kill_nodes(*cluster.node_ids)
+            assert "--highest-token" in cluster.run_operator("reset-voters", status=2).stderr
+            cluster.run_operator("reset-voters", "--highest-token", token)
+            for node_id in cluster.node_ids:
+                cluster.spawn_node(node_id)
+        wait_until(lambda: all(cluster.get_info(node_id).get("incarnation", 0) > number
+                               for node_id, number in incarnations.items()), "the nodes rejoin")
+        cluster.wait_for_members(cluster.node_ids)
+        value, new_token = exchange_data(cluster.connect(0), b"two")
+        assert value == b"one" and new_token > token
+        assert list_global_ids(cluster.connect(1)) == ["xa"]
+
+
+def test_voter_that_cannot_store_its_state_exits_and_the_others_go_on():
+    with start_voter_cluster(2) as cluster:
+        (cluster.directory / "voter-0.state.new").mkdir()
+        cluster.kill_nodes(1)
+        cluster.wait_for_members([0])
+        assert cluster.voters[0].wait(TIMEOUT) == 1
+        assert "cannot write" in cluster.read_log("voter-0")
+
+
+@contextlib.contextmanager
+def attach_loop_device(backing_file):
+    backing_file.touch()
+    os.truncate(backing_file, 3 << 30)
+    result = subprocess.run(["losetup", "--find", "--show", backing_file], capture_output=True,
+                            text=True, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"no loop device: {result.stderr.strip()}")
+    try:
+        yield result.stdout.strip()
+    finally:
+        subprocess.run(["losetup", "--detach", result.stdout.strip()], check=True)
+
+
+def test_san_keeps_prepared_locks_and_its_log_waits_for_the_keepers_agent(tmp_path):
+    with (attach_loop_device(tmp_path / "lun") as device,
+          create_voter_cluster(3, disk_table=f'[disk]\nbackend = "san"\ndevice_file = "{device}"\n')
+          as cluster):
+        agent = cluster.directory / "agent"
+        agent.write_text(AGENT)
+        agent.chmod(0o755)
+        cluster.config_file.write_text(cluster.config_file.read_text().replace(
+            "[[node]]\n", f'[[node]]\nfence_agent = "{agent}"\n'))
+        cluster.start()
+        keeper_id, successor_id, last_id = cluster.list_nodes_by_age()
+        prepare_orphan(cluster.connect(last_id), "first")
+        assert get_error_code(cluster.connect(last_id).run_command("DISK.READ", 0, 1))
+
+        def read_log_header():
+            with open(tmp_path / "lun", "rb") as lun:
+                return os.pread(lun.fileno(), 4096, 1 << 20)
+
+        header = read_log_header()
+        cluster.kill_voters(keeper_id)
+        cluster.stop_node(keeper_id, signal.SIGKILL)
+        wait_until(lambda: "exited with status 1" in str(cluster.get_status()["problems"]),
+                   "the agent has failed")
+        time.sleep(1)
+        assert read_log_header() == header, "a successor has written the log before the fence"
+        (cluster.directory / "may-fence").touch()
+        cluster.wait_for_members([successor_id, last_id])
+        prepare_orphan(cluster.connect(last_id), "second")
+        assert read_log_header() != header
+        assert cluster.stop_node(successor_id) == 0
+        cluster.wait_for_members([last_id])
+        assert sorted(list_global_ids(cluster.connect(last_id))) == ["first", "second"]
