@@ -11,4 +11,4 @@ persistent EX ended, in 2 of 2 runs.
 
 **Test.** `JoinerRestartsOutageTimeoutAfterItsOwnLapse`.
 
-**Cost.** NODE-39 is open.
+**Cost.** NODE-39 stayed open until [a later fix](node-39-stalls-block-cold-start.md).

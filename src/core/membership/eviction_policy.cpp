@@ -103,22 +103,22 @@ class EvictionDecider {
     return input_.heartbeats.is_in_shared_outage(node) && duration < kSharedOutageTimeout;
   }
 
-  // A member of a shared outage that sends no messages either has failed, unless that holds for
-  // most members, as after the restart of a switch.
+  // A member that neither renews nor sends messages has failed, whatever outages this node has had
+  // meanwhile, unless that holds for most members, as after the restart of a switch.
   NodeMask find_stale_nodes() const {
     const HeartbeatMonitor& heartbeats = input_.heartbeats;
     const Duration timeout = input_.timing.suspicion_timeout;
-    const NodeMask stale_nodes =
-        select_peers([&](NodeId node) { return heartbeats.get_age(node) >= timeout; });
-    NodeMask tolerated_nodes = select_nodes(stale_nodes, [&](NodeId node) {
-      return is_outage_tolerated(node, heartbeats.get_age(node));
+    const NodeMask stale_nodes = select_peers([&](NodeId node) {
+      const Duration age = heartbeats.get_age(node);
+      return age >= timeout && !is_outage_tolerated(node, age);
     });
-    const NodeMask silent_nodes =
-        input_.peers.get_silent_nodes(input_.now, tolerated_nodes, timeout);
-    if (2 * std::popcount(silent_nodes) <= std::popcount(nodes_)) {
-      tolerated_nodes &= ~silent_nodes;
-    }
-    return stale_nodes & ~tolerated_nodes;
+    const NodeMask silent_nodes = select_peers([&](NodeId node) {
+      return heartbeats.get_total_age(node) >= timeout &&
+             input_.peers.get_silence(input_.now, node) >= timeout;
+    });
+    const bool is_minority =
+        2 * std::popcount(silent_nodes & ~stale_nodes) <= std::popcount(nodes_);
+    return stale_nodes | (is_minority ? silent_nodes : 0);
   }
 
   // A score rises only while this node keeps its own lease. On a disk that is slow for everybody

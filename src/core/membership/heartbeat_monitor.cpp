@@ -8,13 +8,19 @@ namespace {
 // A lapse score rises while the member has a lease for less than this many times its lapses.
 constexpr int kLapseDecayDivisor = 20;
 
+// `recent` is a measure since the last restart, and `total` the same over all observations.
+Duration combine_observations(Duration recent, Duration total) {
+  return std::max(recent, total / 2);
+}
+
 }  // namespace
 
 void HeartbeatMonitor::track_member(NodeId node, MemberId member) {
   if (entries_[node].slot.member != member) {
     // The next read may come one interval after the previous one, but just after this call.
-    entries_[node] = {.slot = {.member = member},
-                      .change_clock = clock_ + timing_.renewal_interval};
+    const Duration start_clock = clock_ + timing_.renewal_interval;
+    entries_[node] = {
+        .slot = {.member = member}, .change_clock = start_clock, .renewal_clock = start_clock};
   }
 }
 
@@ -32,10 +38,14 @@ void HeartbeatMonitor::record_own_join() {
   restart_observation();  // Ages from before the join rest on no renewals.
   for (Entry& entry : entries_) {
     entry.awaits_renewal = true;
+    entry.renewal_clock = clock_;
+    entry.link_report_clock = clock_;
+    entry.total_lapse = {};
   }
 }
 
 void HeartbeatMonitor::record_own_lapse() {
+  own_lapse_clock_ = clock_;
   for (Entry& entry : entries_) {
     entry.lapse_score = {};
     entry.lapse_clock = clock_;
@@ -100,6 +110,11 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
       std::clamp(slot.lapsed_duration - entry.slot.lapsed_duration, Duration::zero(), elapsed);
   entry.lapse_score = std::max(Duration::zero(),
                                entry.lapse_score + lapse - (elapsed - lapse) / kLapseDecayDivisor);
+  if (slot.lapsed_duration == entry.slot.lapsed_duration) {
+    entry.total_lapse = {};
+  } else if (clock_ - own_lapse_clock_ > timing_.get_pause_threshold()) {
+    entry.total_lapse += lapse;  // On a disk that is slow for everybody, this node lapses too.
+  }
   if (lapse != Duration::zero()) {
     entry.lapse_clock = clock_;
   } else if (entry.is_in_shared_outage && clock_ - entry.lapse_clock >= timing_.suspicion_timeout) {
@@ -111,6 +126,7 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
   }
   if (entry.slot.timed_out_nodes == 0) {
     entry.link_failure_clock = clock_;
+    entry.link_report_clock = clock_;
   }
   if (const NodeMask nodes = entry.slot.silent_nodes & ~slot.silent_nodes; nodes != 0) {
     entry.recovered_nodes = nodes;
@@ -118,6 +134,7 @@ void HeartbeatMonitor::record_slot(Entry& entry, const HeartbeatSlot& slot) cons
   }
   entry.awaits_renewal &= entry.slot.sequence == 0;  // The first slot that is read may be old.
   entry.slot = slot;
+  entry.renewal_clock = clock_;
   entry.change_clock = clock_;
 }
 
@@ -130,9 +147,22 @@ bool HeartbeatMonitor::has_read_gap(MonotonicTime now) const {
          std::max(timing_.get_pause_threshold(), timing_.suspicion_timeout / 2);
 }
 
-Duration HeartbeatMonitor::get_age(NodeId node) const {
+Duration HeartbeatMonitor::get_time_before_read(Duration clock) const {
   const Duration read_latency = last_reply_time_ - last_send_time_;
-  return std::max(Duration::zero(), clock_ - entries_[node].change_clock - read_latency);
+  return std::max(Duration::zero(), clock_ - clock - read_latency);
+}
+
+Duration HeartbeatMonitor::get_age(NodeId node) const {
+  return combine_observations(get_time_before_read(entries_[node].change_clock),
+                              get_total_age(node));
+}
+
+Duration HeartbeatMonitor::get_total_age(NodeId node) const {
+  return get_time_before_read(entries_[node].renewal_clock);
+}
+
+Duration HeartbeatMonitor::get_lapse_score(NodeId node) const {
+  return combine_observations(entries_[node].lapse_score, entries_[node].total_lapse);
 }
 
 std::optional<Duration> HeartbeatMonitor::get_running_duration(NodeId node) const {
@@ -145,7 +175,9 @@ std::optional<Duration> HeartbeatMonitor::get_running_duration(NodeId node) cons
 
 Duration HeartbeatMonitor::get_link_failure_duration(NodeId node) const {
   const Entry& entry = entries_[node];
-  return entry.slot.timed_out_nodes != 0 ? clock_ - entry.link_failure_clock : Duration::zero();
+  return entry.slot.timed_out_nodes != 0 ? combine_observations(clock_ - entry.link_failure_clock,
+                                                                clock_ - entry.link_report_clock)
+                                         : Duration::zero();
 }
 
 NodeMask HeartbeatMonitor::get_recovering_links(NodeId node) const {

@@ -198,5 +198,64 @@ TEST_P(LongLeaseOutageTest, EvictsNodeThatLosesDiskAlone) {
   EXPECT_EQ(cluster_.get_record().get_member_nodes(), 0xfd);
 }
 
+// The disk, or every observer, stalls in each period. The seed selects the phase and the kind.
+class RecurringStallTest : public MembershipTest {
+ protected:
+  // Returns the time until the record has exactly `nodes`, or Duration::max() after 60 s.
+  Duration repeat_stalls_until_members(NodeMask nodes, Duration stall, Duration period) {
+    const NodeMask disconnected_nodes = cluster_.nodes_without_disk;
+    const bool stalls_disk = GetParam() % 2 == 0;
+    for (Duration elapsed{}; elapsed < 60s; elapsed += period) {
+      cluster_.nodes_without_disk = stalls_disk ? kAllNodes : disconnected_nodes;
+      cluster_.set_paused(stalls_disk ? 0 : nodes, true);
+      cluster_.run_for(stall);
+      cluster_.nodes_without_disk = disconnected_nodes;
+      cluster_.set_paused(stalls_disk ? 0 : nodes, false);
+      cluster_.run_for(period - stall);
+      if (cluster_.get_record().get_member_nodes() == nodes) {
+        return elapsed + period;
+      }
+    }
+    return Duration::max();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RecurringStallTest, MembershipTest::get_seeds());
+
+// TEST-2. The observers have the disk for 1.6 s within 3.2 s.
+TEST_P(RecurringStallTest, EvictsPausedMember) {
+  form_cluster(0x07);
+  cluster_.set_paused(0x02, true);
+  EXPECT_LE(repeat_stalls_until_members(0x05, 400ms, 800ms), 3200ms);
+  expect_stable_members(0x05, 1);
+}
+
+// NODE-39.
+TEST_P(RecurringStallTest, JoinerEvictsSilentMembers) {
+  const NodeMask nodes = get_first_nodes(2 + GetParam() % 3);
+  form_cluster(nodes);
+  cluster_.set_paused(nodes - 1, true);
+  cluster_.kill_nodes(0x01);
+  cluster_.start_nodes(0x01);
+  EXPECT_LE(repeat_stalls_until_members(0x01, 500ms, 2s), 24s);
+}
+
+TEST_P(RecurringStallTest, EvictsRunningMemberWithoutDisk) {
+  form_cluster(0x07);
+  cluster_.nodes_without_disk = 0x02;
+  EXPECT_LE(repeat_stalls_until_members(0x05, 400ms, 1s), 30s);
+}
+
+TEST_P(RecurringStallTest, EvictsMemberWithSlowPath) {
+  form_cluster(0x07);
+  cluster_.disk_delays[1] = 200ms;
+  EXPECT_LE(repeat_stalls_until_members(0x05, 400ms, 1500ms), 40s);
+}
+
+TEST_P(RecurringStallTest, EvictsPartitionedMember) {
+  form_cluster(0x07);
+  cluster_.partition_nodes(0x02, 0x05);
+  EXPECT_LE(repeat_stalls_until_members(0x05, 400ms, 800ms), 16s);
+}
+
 }  // namespace
 }  // namespace interlock

@@ -1,7 +1,7 @@
-# case: NODE-39 @race
-"""A node that starts beside a silent member never grants while the disk stalls now and then.
+# case: NODE-39
+"""A node that starts beside silent members never grants while the disk stalls now and then.
 
-Default timing. Node 1 hangs, as a host without power, and node 0 is killed and started again.
+Default timing. Nodes 1 and 2 hang, as hosts without power, and node 0 is killed and started again.
 The disk service stalls for 0.5 s after each 5 s. --pause-node stalls node 0 instead.
 --control omits the stalls. --survivor does not restart node 0.
 """
@@ -23,11 +23,13 @@ def stall_periodically(process):
 
 
 def reproduce():
-    with Cluster(2) as cluster:
+    with Cluster(3) as cluster:
         cluster.pause_node(1)
+        cluster.pause_node(2)
         if "--survivor" not in sys.argv:
             cluster.stop_node(0)
             cluster.start_node(0)
+            cluster.confirm_image()
         start_time = time.monotonic()
         if "--control" not in sys.argv:
             process = cluster.nodes[0] if "--pause-node" in sys.argv else cluster.disk

@@ -1,5 +1,5 @@
-# case: TEST-2 @race
-"""The fault tests expect an eviction within a pause of 3.5 s, which a stalling host prevents.
+# case: NODE-39
+"""Recurring stalls must not postpone the eviction of a paused member.
 
 The disk service stalls for 0.4 s of every 0.8 s, and each stall restarts the observation.
 --control: the service does not stall.
