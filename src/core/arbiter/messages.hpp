@@ -42,9 +42,10 @@ struct Slot {
 struct Acceptor {
   Ballot promise;
   Ballot accepted_ballot;
-  // The voter has copied `record` from a peer although it may have promised a higher ballot. So it
-  // reports the record, but that is no vote for it.
-  bool is_copied = false;
+  // Another run of this voter may have promised a higher ballot without reporting `record`, which
+  // comes from a peer or from a clone's state. So it reports the record, but that is no vote for
+  // it.
+  bool is_vote_revoked = false;
   Record record;
 };
 

@@ -109,11 +109,11 @@ void QuorumClient::receive_reply(MonotonicTime now, std::uint32_t voter_id, Repl
     const Acceptor& first = state.acceptor;
     const Acceptor& second = other.acceptor;
     const Duration renewal_age = std::min(reply.renewal_age, other_reply->renewal_age);
-    finish_round(
-        now, take_operation(),
-        {first.accepted_ballot > second.accepted_ballot ? first : second,
-         first.accepted_ballot == second.accepted_ballot && !first.is_copied && !second.is_copied,
-         renewal_age});
+    finish_round(now, take_operation(),
+                 {first.accepted_ballot > second.accepted_ballot ? first : second,
+                  first.accepted_ballot == second.accepted_ballot && !first.is_vote_revoked &&
+                      !second.is_vote_revoked,
+                  renewal_age});
     return;
   }
   entry->second.replies[voter_id] = std::move(reply);

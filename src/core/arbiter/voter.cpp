@@ -27,10 +27,13 @@ void Voter::run_timers(MonotonicTime now) {
   }
   next_peer_request_time_ = now + kPeerRequestInterval;
   for (std::uint32_t peer = 0; peer < kVoterCount; ++peer) {
-    if (peer != id_ && voting_version_ != kNoVersion) {
-      output_.peer_requests.emplace_back(
-          peer, Request{.operation = Operation::announce_run, .ballot = state_.runs[peer]});
-    } else if (peer != id_ && !peer_states_[peer]) {
+    if (peer == id_) {
+      continue;
+    }
+    output_.peer_requests.emplace_back(
+        peer, Request{.operation = Operation::announce_run, .ballot = state_.runs[peer]});
+    // A peer that has answered is asked again, since its run may have been superseded since.
+    if (voting_version_ == kNoVersion) {
       output_.peer_requests.emplace_back(
           peer, Request{.operation = Operation::register_run, .voter_id = id_, .ballot = run_});
     }
@@ -47,6 +50,15 @@ void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
     return;
   }
   peer_states_.at(peer_id) = reply.state;
+  // The state of a run that the other peer knows to be superseded may lack committed changes.
+  for (std::uint32_t id = 0; id < kVoterCount; ++id) {
+    std::optional<VoterState>& state = peer_states_[id];
+    if (state && std::ranges::any_of(peer_states_, [&](const std::optional<VoterState>& other) {
+          return other && other->runs[id] > state->runs[id];
+        })) {
+      state.reset();
+    }
+  }
   merge_peer_states();
 }
 
@@ -57,7 +69,6 @@ void Voter::merge_peer_states() {
     return;
   }
   Acceptor& acceptor = state_.acceptor;
-  bool has_copied_record = false;
   for (const std::optional<VoterState>& peer : std::exchange(peer_states_, {})) {
     if (!peer) {
       continue;
@@ -70,12 +81,9 @@ void Voter::merge_peer_states() {
     if (peer->acceptor.accepted_ballot > acceptor.accepted_ballot) {
       acceptor.accepted_ballot = peer->acceptor.accepted_ballot;
       acceptor.record = peer->acceptor.record;
-      has_copied_record = true;
     }
   }
-  if (has_copied_record) {
-    acceptor.is_copied = acceptor.promise > acceptor.accepted_ballot;
-  }
+  acceptor.is_vote_revoked = acceptor.promise > acceptor.accepted_ballot;
   state_.runs[id_] = run_;
   is_founded_ = true;
   is_confirmed_ = false;
@@ -122,7 +130,9 @@ void Voter::register_run(ClientId client, const Request& request) {
     run = request.ballot;
     ++version_;
   }
-  reply_after_store(client, {.state = state_});
+  Reply reply{.state = state_};
+  reply.state.runs[id_] = run_;  // It may be registering too, as after a restart of all voters.
+  reply_after_store(client, std::move(reply));
 }
 
 void Voter::answer_client(MonotonicTime now, ClientId client, const Request& request) {
@@ -178,7 +188,7 @@ bool Voter::apply_proposal(const Request& request) {
     return false;
   }
   if (request.operation == Operation::accept &&
-      (acceptor.is_copied || request.ballot != acceptor.accepted_ballot)) {
+      (acceptor.is_vote_revoked || request.ballot != acceptor.accepted_ballot)) {
     acceptor = {request.ballot, request.ballot, false, request.record};
     ++version_;
   } else if (request.ballot != acceptor.promise) {
@@ -193,7 +203,7 @@ Reply Voter::make_reply(const Request& request, const Acceptor& acceptor,
   const Record& record = acceptor.record;
   return {.id = request.id,
           .state = {state_.runs,
-                    {acceptor.promise, acceptor.accepted_ballot, acceptor.is_copied,
+                    {acceptor.promise, acceptor.accepted_ballot, acceptor.is_vote_revoked,
                      has_record_bytes ? record : Record{record.revision}}}};
 }
 

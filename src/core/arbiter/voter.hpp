@@ -22,7 +22,8 @@ struct VoterOutput {
 
 // Invariants:
 //   1. It answers clients only after both peers have stored its run, and it has stored their
-//      states merged into its own. So it may start from an old state or from none.
+//      states merged into its own. Neither state is of a run that the other peer knows to be
+//      superseded. So it may start from an old state or from none.
 //   2. Each reply names the runs that it knows, so an earlier run forms no quorum with it.
 //   3. No reply has a promise, vote or fence that a crash could undo, except a refusal.
 //   4. A heartbeat never waits for a store.
