@@ -44,7 +44,7 @@ class MessageForger {
       deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
       deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
       deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
-      deadlock::EarlyConfirmation, deadlock::ThrashingNotice>;
+      deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)

@@ -106,6 +106,8 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_query<WaitQuery>(now, sender, payload);
     case WaitReport::kType:
       return receive_report<WaitReport>(now, sender, payload);
+    case FocusQuery::kType:
+      return receive_query<FocusQuery>(now, sender, payload);
     case OmittedWaitQuery::kType:
       return receive_query<OmittedWaitQuery>(now, sender, payload);
     case HoldQuery::kType:

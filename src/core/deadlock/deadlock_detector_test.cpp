@@ -252,6 +252,79 @@ TEST_F(DeadlockDetectorTest, ResolvesConversionDeadlockDuringALargeRound) {
   EXPECT_EQ(cluster_.get_victims().size(), 8);
 }
 
+// Starts a round that lasts about a second, and returns once it has all its reports.
+void start_long_round(FakeCluster& cluster) {
+  Scenario scenario = make_disjoint_cycles(2000);
+  for (LockSpec& lock : scenario) {
+    lock.transaction += 1000;
+    lock.name.insert(0, "large/");
+  }
+  cluster.job_duration = 15ms;
+  cluster.add_scenario(scenario);
+  ASSERT_TRUE(cluster.run_until_delivery(ConfirmationQuery::kType, 1));
+}
+
+// Returns the victims from `first_index` on, counted from there.
+IndexSet list_later_victims(const FakeCluster& cluster, std::size_t first_index) {
+  IndexSet victims;
+  for (auto index = cluster.get_victims().lower_bound(first_index);
+       index != cluster.get_victims().end(); ++index) {
+    victims.insert(*index - first_index);
+  }
+  return victims;
+}
+
+TEST_F(DeadlockDetectorTest, CancelsTheFirstVictimsOfALargeRoundBeforeItAnalyzesTheRest) {
+  start_long_round(cluster_);
+  cluster_.run_for(100ms);
+  EXPECT_THAT(cluster_.get_victims().size(),
+              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(1000)));
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.get_victims().size(), 2000);
+}
+
+TEST_F(DeadlockDetectorTest, ResolvesNewCycleBesideALargeRound) {
+  start_long_round(cluster_);
+  cluster_.run_for(100ms);
+  const std::size_t first_index = cluster_.get_scenario().size();
+  cluster_.add_scenario(make_ring(1, 2));
+  cluster_.run_for(10ms);
+  EXPECT_THAT(list_later_victims(cluster_, first_index), ElementsAre(kSecondWait));
+}
+
+// Transaction 1 is on the conversion deadlock, and on an older cycle through transaction 3.
+Scenario make_older_waits() {
+  return {make_hold(1, "a"), make_hold(3, "t", Mode::PR), make_wait(3, "a")};
+}
+
+TEST_F(DeadlockDetectorTest, FocusedRoundFollowsOlderWaitsToTheCommonVictim) {
+  cluster_.add_scenario(make_older_waits());
+  start_long_round(cluster_);
+  cluster_.run_for(100ms);
+  const std::size_t first_index = cluster_.get_scenario().size();
+  cluster_.add_blocking_notice(1);
+  cluster_.add_scenario(
+      {make_conversion(1, "t", Mode::PR, Mode::EX), make_conversion(2, "t", Mode::PR, Mode::EX)});
+  cluster_.run_for(10ms);
+  EXPECT_THAT(list_later_victims(cluster_, first_index), ElementsAre(0));
+}
+
+TEST_F(DeadlockDetectorTest, FocusedRoundLeavesACycleThatItCannotSeeWhole) {
+  Scenario older_waits = make_older_waits();
+  older_waits[2].node = 0;  // A joined part waits, which the part that holds "t" does not show.
+  cluster_.add_scenario(older_waits);
+  start_long_round(cluster_);
+  cluster_.run_for(100ms);
+  const std::size_t first_index = cluster_.get_scenario().size();
+  cluster_.add_blocking_notice(1);
+  cluster_.add_scenario(
+      {make_conversion(1, "t", Mode::PR, Mode::EX), make_conversion(2, "t", Mode::PR, Mode::EX)});
+  cluster_.run_for(100ms);
+  EXPECT_THAT(list_later_victims(cluster_, first_index), IsEmpty());
+  cluster_.run_for(3s);
+  EXPECT_THAT(list_later_victims(cluster_, first_index), ElementsAre(0));
+}
+
 TEST_F(DeadlockDetectorTest, Resolves5000ConvertersInOneRound) {
   cluster_.add_scenario(make_converter_group(1, 5000));
   ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 1));

@@ -15,6 +15,8 @@ struct DetectorConfig {
   std::uint32_t max_unfiltered_wait_count = 0;
   // A round with more locks than this passes its analysis to `job_executor`.
   std::uint32_t max_inline_lock_count = 0;
+  // A round with more locks than this is divided into parts, and focused rounds run beside it.
+  std::uint32_t part_lock_count = 0;
   JobExecutor job_executor = run_job_inline;
   OwnerDescriber describe_owner = describe_unknown_owner;
   // Whether the lock belongs to a closed connection, whose cleanup waits for a lease or a write.

@@ -35,6 +35,7 @@ struct Term {
 struct RoundId {
   Term term;
   std::uint32_t number = 0;
+  std::uint32_t part_index = 0;  // In confirmations and cancels. See RoundPart.
 };
 
 // One node's part of a transaction.
@@ -80,6 +81,20 @@ struct WaitQuery {
   bool is_final = false;
 };
 
+// The only query with which a focused round collects locks. WaitReport answers it. See NameClosure.
+struct FocusQuery {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 18;
+  RoundId round;
+  // It asks for the waits and the blocking locks of these names. The first query has none, and asks
+  // for the awaited_names of the recent waits and of the conversions.
+  std::vector<std::uint64_t> name_hashes;
+};
+
+struct AwaitedName {
+  TransactionId transaction;
+  std::uint64_t name_hash = 0;  // Of HashedName.
+};
+
 struct WaitReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 3;
   RoundId round;
@@ -90,6 +105,11 @@ struct WaitReport {
   std::uint32_t omitted_count = 0;
   std::vector<TransactionId> joined_transactions;  // If full, there may be more.
   bool has_all_holds = false;  // The answers had every blocking lock, so no HoldQuery is needed.
+  std::uint32_t blocking_lock_count = 0;
+  // Only in a focused round. The first has each wait of each transaction that has a reported lock,
+  // unless joined_transactions lists it. The second has the queried names with too many locks.
+  std::vector<AwaitedName> awaited_names;  // Count toward kMaxChunkSize.
+  std::vector<std::uint64_t> omitted_name_hashes;
 };
 
 struct QueuePosition {
@@ -116,6 +136,7 @@ struct HoldQuery {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 4;
   RoundId round;
   PageVector<TransactionId> transactions;
+  bool includes_all = false;  // It asks for those of every transaction.
 };
 
 struct HoldReport {

@@ -5,6 +5,9 @@
 // start only beside a round with all members: otherwise members that are late in turn would never
 // be in one round together. Stalled rounds with all members also overlap, so a cycle through a slow
 // member does not wait for an earlier round.
+//
+// Beside a round of many parts, and in the pause after one, a request starts a *focused* round.
+// It asks only for what the recent waits and the conversions lead to. See NameClosure.
 #pragma once
 
 #include <memory>
@@ -26,12 +29,9 @@ class Resolver {
   template <typename Report>
   void receive_report(MonotonicTime now, NodeId sender, Report&& report) {
     context_.nodes_in_term |= get_node_bit(sender);
-    for (const ScheduledRound& scheduled : rounds_) {
-      if (scheduled.round->get_number() == report.round.number) {
-        scheduled.round->receive_report(now, sender, std::forward<Report>(report));
-        update_deadline(now);
-        return;
-      }
+    if (DetectionRound* const round = find_round(report.round.number)) {
+      round->receive_report(now, sender, std::forward<Report>(report));
+      update_deadline(now);
     }
   }
 
@@ -45,10 +45,15 @@ class Resolver {
     bool is_current = true;  // It started after the latest request.
   };
 
+  DetectionRound* find_round(std::uint32_t number) const;
   void request_round();
   // Returns the members for the round that is needed next, or 0 if none can start.
   NodeMask select_participants(MonotonicTime now) const;
   void start_round(MonotonicTime now, NodeMask participants);
+  bool needs_focus(const ScheduledRound& scheduled) const;
+  // Returns kNever unless a focused round is needed.
+  MonotonicTime get_focus_time() const;
+  void run_focused_round(MonotonicTime now);
   void run_slice(MonotonicTime now);
   void schedule_next_round(MonotonicTime now, const ScheduledRound& finished);
   void finish_round(MonotonicTime now, std::size_t round_index);
@@ -66,8 +71,13 @@ class Resolver {
   Duration start_delay_{};         // From a request that finds the resolver idle.
   bool has_large_rounds_ = false;  // True of the latest finished round with all members.
   int pause_shift_ = 0;            // The pause after a round is divided by 2 to this power.
-  // A victim of a round up to this one closely follows another.
+  std::uint32_t finished_round_count_ = 0;  // Without the focused ones.
+  // A victim of a round up to this count closely follows another.
   std::uint32_t last_successive_round_number_ = 0;
+  std::unique_ptr<DetectionRound> focused_round_;
+  bool is_focus_requested_ = false;
+  MonotonicTime earliest_focus_time_ = MonotonicTime::min();
+  bool has_long_rounds_ = false;  // needs_focus() of the latest finished round with all members.
   MonotonicTime deadline_ = kNever;
 };
 

@@ -1,38 +1,40 @@
 #include "deadlock/round_analysis.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "deadlock/victim_selector.hpp"
 
 namespace interlock::deadlock {
+namespace {
 
-void RoundAnalysis::add_waits(NodeId node, PageVector<WaitEntry> entries) {
-  entry_count_ += entries.size();
-  wait_chunks_.emplace_back(node, std::move(entries));
-}
-
-void RoundAnalysis::index_waits() {
-  table_.reserve_waits(entry_count_);
-  for (auto& [node, entries] : std::exchange(wait_chunks_, {})) {
-    for (const WaitEntry& entry : std::exchange(entries, {})) {
-      table_.add_wait(node, entry);
-    }
+// The entries of a part are scattered over the reports.
+template <typename Entry, typename Visitor>
+void visit_entries(const PageVector<NodeEntry<Entry>>& entries, Visitor&& visit) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const Entry* const ahead =
+        entries[std::min(index + kPrefetchDistance, entries.size() - 1)].entry;
+    prefetch_cache_line(ahead);
+    prefetch_cache_line(reinterpret_cast<const char*>(ahead + 1) - 1);
+    visit(entries[index].node, *entries[index].entry);
   }
 }
 
-void RoundAnalysis::add_holds(NodeId node, PageVector<LockEntry> entries) {
-  entry_count_ += entries.size();
-  hold_chunks_.emplace_back(node, std::move(entries));
+}  // namespace
+
+void RoundAnalysis::fill_table() {
+  table_.reserve_locks(entries_.waits.size(), entries_.holds.size());
+  visit_entries(entries_.waits, std::bind_front(&WaitTable::add_wait, &table_));
+  visit_entries(entries_.holds, std::bind_front(&WaitTable::add_hold, &table_));
+  entries_ = {};
+  reports_.reset();
 }
 
 void RoundAnalysis::find_locks_on_cycles() {
-  table_.reserve_locks(entry_count_);
-  for (const auto& [node, entries] : std::exchange(hold_chunks_, {})) {
-    for (const LockEntry& entry : entries) {
-      table_.add_hold(node, entry);
-    }
-  }
+  fill_table();
   find_components();
   chained_count_ = has_cycle() ? count_chained_transactions() : 0;
   const auto& [graph, search] = *graph_state_;
@@ -126,6 +128,8 @@ void RoundAnalysis::select_victims() {
   for (const Cycle& cycle : cycles.last(std::min(cycles.size(), kMaxRecentDeadlockCount))) {
     victim_cycles_.push_back(describe_cycle(cycle, texts));
   }
+  graph_state_.reset();
+  confirmations_ = {};
 }
 
 HugePageVector<RoundAnalysis::LockText> RoundAnalysis::read_confirmations() const {

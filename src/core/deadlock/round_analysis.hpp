@@ -1,6 +1,6 @@
-// The data of one round, and the three computations on it that can be long.
+// The data of one part of a round, and the two computations on it that can be long.
 //
-// It refers to nothing else in the engine, so those three can run as jobs on another thread. The
+// It refers to nothing else in the engine, so those two can run as jobs on another thread. The
 // round calls only get_entry_count() while a job is running. Not thread-safe.
 #pragma once
 
@@ -10,6 +10,7 @@
 
 #include "deadlock/cancel_plan.hpp"
 #include "deadlock/deadlock_report.hpp"
+#include "deadlock/round_reports.hpp"
 
 namespace interlock::deadlock {
 
@@ -24,24 +25,17 @@ struct VictimCycle {
 // The methods are in the order of their use.
 class RoundAnalysis {
  public:
-  template <typename Entry>
-  using Chunks = std::vector<std::pair<NodeId, PageVector<Entry>>>;
-
-  RoundAnalysis() = default;
+  // `entries` point into `reports`.
+  RoundAnalysis(std::shared_ptr<const RoundReports> reports, PartEntries entries)
+      : reports_(std::move(reports)), entries_(std::move(entries)) {}
   RoundAnalysis(const RoundAnalysis&) = delete;
   RoundAnalysis& operator=(const RoundAnalysis&) = delete;
 
-  void add_waits(NodeId node, PageVector<WaitEntry> entries);
-  const Chunks<WaitEntry>& get_wait_chunks() const { return wait_chunks_; }
   std::size_t get_entry_count() const { return entry_count_; }
-
-  // Job: moves the waits to the table.
-  void index_waits();
-  const WaitTable& get_table() const { return table_; }
-  void add_holds(NodeId node, PageVector<LockEntry> entries);
 
   // Job: finds the locks that any cycle needs.
   void find_locks_on_cycles();
+  const WaitTable& get_table() const { return table_; }
   bool has_cycle() const { return !components_.empty(); }
   // The chained transactions that wait for a cycle, directly or not, and are on none.
   std::uint32_t get_chained_count() const { return chained_count_; }
@@ -77,6 +71,7 @@ class RoundAnalysis {
     CycleSearch search;
   };
 
+  void fill_table();
   void find_components();
   std::uint32_t count_chained_transactions() const;
   HugePageVector<LockText> read_confirmations() const;
@@ -84,9 +79,10 @@ class RoundAnalysis {
   bool exclude_unconfirmed_locks(const HugePageVector<LockText>& texts);
   VictimCycle describe_cycle(const Cycle& cycle, const HugePageVector<LockText>& texts) const;
 
-  Chunks<WaitEntry> wait_chunks_;
-  Chunks<LockEntry> hold_chunks_;
-  std::size_t entry_count_ = 0;
+  // These two are empty once table_ is filled.
+  std::shared_ptr<const RoundReports> reports_;
+  PartEntries entries_;
+  const std::size_t entry_count_ = entries_.waits.size() + entries_.holds.size();
   std::uint32_t chained_count_ = 0;
   WaitTable table_;
   std::unique_ptr<GraphState> graph_state_;

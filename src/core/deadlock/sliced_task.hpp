@@ -56,6 +56,8 @@ class [[nodiscard]] Task {
 
 // Work is counted in steps, not in time, so that a run is deterministic. A step is about 10 ns.
 inline constexpr std::uint64_t kSliceStepCount = 8192;
+// A slice goes on to another task while it has used fewer steps than this.
+inline constexpr std::uint64_t kMinSliceStepCount = 1024;
 // The steps for one lock or transaction that is looked up, encoded or inserted in a hash table.
 inline constexpr std::uint64_t kRecordStepCount = 16;
 

@@ -1,5 +1,7 @@
 #include "deadlock/victim_registry.hpp"
 
+#include <algorithm>
+
 namespace interlock::deadlock {
 namespace {
 
@@ -19,14 +21,30 @@ void drop_conflicting_victims(RoundAnalysis& own, Vertex request, bool is_earlie
 
 }  // namespace
 
-VictimRegistry::EarlierRounds VictimRegistry::list_earlier_rounds(
-    std::uint32_t round_number) const {
-  EarlierRounds rounds{analyses_};
-  for (auto entry = finished_victims_.lower_bound(round_number); entry != finished_victims_.end();
-       ++entry) {
-    rounds.victim_lists.push_back(&entry->second);
+// The parts of one round share no lock.
+VictimRegistry::EarlierRounds VictimRegistry::list_earlier_rounds(Observer observer) const {
+  EarlierRounds rounds;
+  for (const auto& [analysis, round_number] : analyses_) {
+    if (round_number != observer.round_number) {
+      rounds.analyses.push_back(analysis);
+    }
+  }
+  for (std::uint64_t number = std::max(observer.first_victim_list, expired_count_);
+       number < get_finished_count(); ++number) {
+    if (const FinishedVictims& finished = finished_victims_[number - expired_count_];
+        finished.round_number != observer.round_number) {
+      rounds.victim_lists.push_back(&finished.victims);
+    }
   }
   return rounds;
+}
+
+void VictimRegistry::erase_expired_victims(std::uint32_t oldest_round_number) {
+  while (!finished_victims_.empty() &&
+         finished_victims_.front().last_observer_number < oldest_round_number) {
+    finished_victims_.pop_front();
+    ++expired_count_;
+  }
 }
 
 // Covers each request that is on a cycle of `own`, and possibly others. The cost for each earlier
@@ -61,20 +79,20 @@ Task VictimRegistry::visit_conflicts(SliceRunner& runner, RoundAnalysis& own,
 }
 
 Task VictimRegistry::exclude_registered_victims(SliceRunner& runner, RoundAnalysis& analysis,
-                                                std::uint32_t round_number) const {
-  const EarlierRounds rounds = list_earlier_rounds(round_number);
+                                                Observer observer) const {
+  const EarlierRounds rounds = list_earlier_rounds(observer);
   co_await visit_conflicts(runner, analysis, rounds, exclude_earlier_victim);
 }
 
 Task VictimRegistry::register_victims(SliceRunner& runner, SharedAnalysis analysis,
-                                      std::uint32_t round_number) {
-  const EarlierRounds rounds = list_earlier_rounds(round_number);
-  analyses_.push_back(analysis);
+                                      Observer observer) {
+  const EarlierRounds rounds = list_earlier_rounds(observer);
+  analyses_.emplace_back(analysis, observer.round_number);
   co_await visit_conflicts(runner, *analysis, rounds, drop_conflicting_victims);
 }
 
 Task VictimRegistry::finish_cancels(SliceRunner& runner, SharedAnalysis analysis,
-                                    std::uint32_t latest_round_number) {
+                                    const std::uint32_t& latest_round_number) {
   VictimList victims;
   for (const auto& requests : analysis->get_victims()) {
     for (const Vertex request : requests) {
@@ -84,10 +102,12 @@ Task VictimRegistry::finish_cancels(SliceRunner& runner, SharedAnalysis analysis
       co_await runner.count_steps();
     }
   }
+  const auto entry =
+      std::ranges::find(analyses_, analysis, &decltype(analyses_)::value_type::first);
   if (!victims.empty()) {
-    finished_victims_.emplace(latest_round_number, std::move(victims));
+    finished_victims_.push_back({entry->second, latest_round_number, std::move(victims)});
   }
-  std::erase(analyses_, analysis);
+  analyses_.erase(entry);
 }
 
 }  // namespace interlock::deadlock

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/name.hpp"
 #include "base/page_containers.hpp"
 
 namespace interlock::deadlock {
@@ -12,20 +13,36 @@ namespace {
 // A cancel also makes an application run.
 constexpr std::uint64_t kCancelStepCount = 4 * kRecordStepCount;
 // The rollbacks of many victims at once would delay the node's other transactions. So the first
-// cancels of a paced round are spread out, which adds at most 32 ms to it.
-constexpr std::uint32_t kMaxPacedCancelCount = 2048;
+// cancels of a paced round are spread out, which adds at most 32 ms to it. The following ones of
+// any round come at twice that rate, which adds at most 0.5 s.
+constexpr std::uint32_t kMaxSlowCancelCount = 2048;
+constexpr std::uint32_t kMaxPacedCancelCount = 65'536;
 constexpr std::uint32_t kCancelBatchSize = 16;
 constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
+// A focused round leaves a name with more locks on one node to the next complete round.
+constexpr std::size_t kMaxNamedLockCount = 1024;
 // The leaf waits, and the blocking locks, that one of WaitQuery::unfiltered_nodes reports.
 constexpr std::uint32_t kMaxUnfilteredLockCount = 8192;
 
 std::size_t count_elements(const WaitReport& report) {
-  return report.entries.size() + report.holds.size();
+  return report.entries.size() + report.holds.size() + report.awaited_names.size();
 }
 std::size_t count_elements(const HoldReport& report) { return report.entries.size(); }
 
 std::uint64_t hash_name(RoundId round, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
+}
+
+// Prefetches the batch of `elements` that begins at `index`, if one does.
+template <typename Element, typename Projection>
+void prefetch_batch(const WaitSource& source, const std::vector<Element>& elements,
+                    std::size_t index, Projection get_lock_id) {
+  if (index % kLockBatchSize == 0) {
+    std::array<LockId, kLockBatchSize> locks{};
+    const std::size_t size = std::min(kLockBatchSize, elements.size() - index);
+    std::ranges::transform(std::span(elements).subspan(index, size), locks.begin(), get_lock_id);
+    source.prefetch_locks(std::span(locks).first(size));
+  }
 }
 
 void validate_chunk_size(MessageType type, std::size_t lock_count) {
@@ -44,17 +61,36 @@ void WaitReporter::run_timers(MonotonicTime now) {
     request_round(now);
   }
   work_time_ = now;
-  if (!tasks_.empty() && now >= resume_time_) {
-    const MonotonicTime resume_time = pacer_.run_slice(now, tasks_.front());
-    resume_time_ = std::max(resume_time_, resume_time);
-    if (tasks_.front().is_finished()) {
-      tasks_.pop_front();
+  for (TaskQueue& queue : queues_) {
+    run_slice(now, queue);
+  }
+}
+
+void WaitReporter::run_slice(MonotonicTime now, TaskQueue& queue) {
+  for (std::uint64_t step_count = 0;
+       step_count < kMinSliceStepCount && !queue.tasks.empty() && now >= queue.resume_time;
+       queue.tasks.pop_front()) {
+    SliceRunner& runner = queue.tasks.front();
+    if (&queue == &queues_[kMainQueue]) {
+      queue.resume_time = pacer_.run_slice(now, runner);
+    } else {
+      runner.run_slice();
     }
+    if (!runner.is_finished()) {
+      return;
+    }
+    step_count += kRecordStepCount + runner.get_step_count();
   }
 }
 
 MonotonicTime WaitReporter::get_next_deadline() const {
-  return tasks_.empty() ? get_request_time() : std::max(work_time_, resume_time_);
+  MonotonicTime deadline = kNever;
+  for (const TaskQueue& queue : queues_) {
+    if (!queue.tasks.empty()) {
+      deadline = std::min(deadline, std::max(work_time_, queue.resume_time));
+    }
+  }
+  return std::min(deadline, get_request_time());
 }
 
 MonotonicTime WaitReporter::get_request_time() const {
@@ -81,11 +117,20 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   if (query.is_complete) {
     pacer_.begin_round(now, query.is_paced);
     cancel_count_ = 0;
+    focus_time_ = now;
     covered_change_count_ = context_.source.get_edge_change_count();
     has_cluster_waits_ = false;
   }
-  SliceRunner& runner = add_task(now);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_waits(runner, query));
+}
+
+void WaitReporter::receive_message(MonotonicTime now, const FocusQuery& query) {
+  validate_chunk_size(FocusQuery::kType, query.name_hashes.size());
+  focused_round_number_ = query.round.number;
+  SliceRunner& runner = add_task(now, query.round);
+  runner.start_task(query.name_hashes.empty() ? report_recent_names(runner, query.round)
+                                              : report_named_locks(runner, query));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
@@ -93,34 +138,50 @@ void WaitReporter::receive_message(MonotonicTime now, OmittedWaitQuery query) {
   if (query.is_empty()) {
     return;
   }
-  SliceRunner& runner = add_task(now);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_omitted_waits(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, HoldQuery query) {
   has_cluster_waits_ = true;
-  if (query.transactions.empty()) {
+  if (query.transactions.empty() && !query.includes_all) {
     return;
   }
-  SliceRunner& runner = add_task(now);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_holds(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, ConfirmationQuery query) {
   validate_chunk_size(ConfirmationQuery::kType, query.checks.size());
-  SliceRunner& runner = add_task(now);
+  SliceRunner& runner = add_task(now, query.round);
   runner.start_task(confirm_locks(runner, std::move(query)));
 }
 
 void WaitReporter::receive_message(MonotonicTime now, CancelCommand command) {
   validate_chunk_size(CancelCommand::kType, command.victims.size());
-  SliceRunner& runner = add_task(now);
+  SliceRunner& runner = add_task(now, command.round, kCancelQueue);
   runner.start_task(cancel_victims(runner, std::move(command)));
 }
 
-SliceRunner& WaitReporter::add_task(MonotonicTime now) {
+SliceRunner& WaitReporter::add_task(MonotonicTime now, RoundId round, QueueIndex index) {
   work_time_ = now;
-  return tasks_.emplace_back();
+  TaskQueue& queue = queues_[round.number == focused_round_number_ ? kFocusedQueue : index];
+  if (queue.tasks.empty()) {
+    queue.resume_time = std::max(queue.resume_time, now);
+  }
+  return queue.tasks.emplace_back();
+}
+
+Task WaitReporter::visit_locks(SliceRunner& runner, LockSet set, LockVisitor visit) {
+  std::vector<LockId> locks;
+  std::uint32_t cursor = 0;
+  do {
+    locks.clear();
+    cursor = context_.source.scan_locks(set, cursor, locks);
+    context_.source.prefetch_locks(locks);
+    std::ranges::for_each(locks, std::ref(visit));
+    co_await runner.count_steps(locks.size() * kRecordStepCount);
+  } while (cursor != 0);
 }
 
 template <typename Record>
@@ -138,12 +199,15 @@ LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
 // Sends `report` if it is full or the last.
 template <typename Report>
 void WaitReporter::send_chunk(Report& report, bool is_last) {
-  if (is_last || count_elements(report) == kMaxChunkSize) {
+  if (is_last || count_elements(report) >= kMaxChunkSize) {
     report.is_last = is_last;
     context_.outbox.send(resolver_, report);
     report.entries.clear();
     if constexpr (std::is_same_v<Report, WaitReport>) {
       report.holds.clear();
+      report.awaited_names.clear();
+      report.omitted_name_hashes.clear();
+      report.joined_transactions.clear();
     }
   }
 }
@@ -161,28 +225,33 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
           ? kMaxUnfilteredLockCount
           : context_.max_unfiltered_wait_count;
   std::vector<LockCheck> checks;  // Of the reported locks. Complete only for a final query.
-  std::vector<LockId> locks;
-  context_.source.list_non_leaf_waits(locks);
-  std::uint32_t omitted_count = context_.source.get_leaf_wait_count();
-  if (omitted_count != 0 && omitted_count <= max_unfiltered_count) {
-    context_.source.list_leaf_waits(locks);
-    omitted_count = 0;
-  }
   WaitReport report{round};
-  for (const LockId lock : locks) {
-    const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
-    if (wait) {
+  const LockVisitor report_wait = [&](LockId lock) {
+    if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock)) {
       append_wait(report, *wait);
       if (query.is_final) {
         checks.push_back({wait->lock, true, query.participants});
       }
     }
-    co_await runner.count_steps(kRecordStepCount);
+  };
+  const LockVisitor report_hold = [&](LockId lock) {
+    if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+      checks.push_back({hold->lock});
+      report.holds.push_back(make_entry(round, *hold));
+      send_chunk(report, false);
+    }
+  };
+  co_await visit_locks(runner, LockSet::non_leaf_waits, report_wait);
+  std::uint32_t omitted_count = context_.source.get_lock_count(LockSet::leaf_waits);
+  if (omitted_count != 0 && omitted_count <= max_unfiltered_count) {
+    co_await visit_locks(runner, LockSet::leaf_waits, report_wait);
+    omitted_count = 0;
   }
-  locks.clear();
-  const bool has_all_holds =
-      context_.source.try_list_all_blocking_locks(max_unfiltered_count, locks);
-  co_await append_holds(runner, locks, report, checks);
+  const std::uint32_t blocking_lock_count = context_.source.get_lock_count(LockSet::blocking_locks);
+  const bool has_all_holds = blocking_lock_count <= max_unfiltered_count;
+  if (has_all_holds) {
+    co_await visit_locks(runner, LockSet::blocking_locks, report_hold);
+  }
   // Each overlapping round would repeat the confirmation of a large report.
   if (query.is_final && omitted_count == 0 && has_all_holds &&
       checks.size() <= 2 * kMaxUnfilteredLockCount) {
@@ -190,19 +259,64 @@ Task WaitReporter::report_waits(SliceRunner& runner, WaitQuery query) {
   }
   report.has_all_holds = has_all_holds;
   report.omitted_count = omitted_count;
+  report.blocking_lock_count = blocking_lock_count;
   report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
   send_chunk(report, true);
 }
 
-Task WaitReporter::append_holds(SliceRunner& runner, std::span<const LockId> locks,
-                                WaitReport& report, std::vector<LockCheck>& checks) {
+Task WaitReporter::report_recent_names(SliceRunner& runner, RoundId round) {
+  std::vector<LockId> locks;
+  context_.source.list_recent_waits(focus_time_, locks);
+  // The last edge of a cycle can follow its last wait, if the blocking notice is slower.
+  focus_time_ = std::max(focus_time_, work_time_ - kWaitThreshold);
+  conversion_cursor_ = context_.source.scan_locks(LockSet::conversions, conversion_cursor_, locks);
+  WaitReport report{round};
   for (const LockId lock : locks) {
-    if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
-      checks.push_back({hold->lock});
-      report.holds.push_back(make_entry(report.round, *hold));
-      send_chunk(report, false);
+    if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock)) {
+      report.awaited_names.push_back({wait->transaction.id, HashedName(wait->name).hash});
+    }
+  }
+  report.joined_transactions = context_.source.list_joined_transactions(kMaxChunkSize);
+  send_chunk(report, true);
+  co_await runner.count_steps(locks.size() * kRecordStepCount);
+}
+
+Task WaitReporter::report_named_locks(SliceRunner& runner, FocusQuery query) {
+  WaitReport report{query.round};
+  std::vector<LockId> locks;
+  for (const std::uint64_t name_hash : query.name_hashes) {
+    locks.clear();
+    if (!context_.source.try_list_named_locks(name_hash, kMaxNamedLockCount, locks)) {
+      report.omitted_name_hashes.push_back(name_hash);
+      co_await runner.count_steps(kMaxNamedLockCount * kRecordStepCount);
+      continue;
+    }
+    for (const LockId lock : locks) {
+      if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock)) {
+        append_awaited_names(report, lock, wait->transaction.id);
+        append_wait(report, *wait);
+      } else if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+        append_awaited_names(report, lock, hold->transaction.id);
+        report.holds.push_back(make_entry(query.round, *hold));
+        send_chunk(report, false);
+      }
+      co_await runner.count_steps(4 * kRecordStepCount);
     }
     co_await runner.count_steps(kRecordStepCount);
+  }
+  send_chunk(report, true);
+}
+
+void WaitReporter::append_awaited_names(WaitReport& report, LockId lock,
+                                        TransactionId transaction) {
+  std::vector<LockId> locks;
+  if (!context_.source.try_list_part_waits(lock, locks)) {
+    return report.joined_transactions.push_back(transaction);
+  }
+  for (const LockId part_lock : locks) {
+    if (const std::optional<WaitRecord> wait = context_.source.find_wait(part_lock)) {
+      report.awaited_names.push_back({transaction, HashedName(wait->name).hash});
+    }
   }
 }
 
@@ -230,30 +344,34 @@ Task WaitReporter::report_omitted_waits(SliceRunner& runner, OmittedWaitQuery qu
            std::binary_search(query.transactions.begin(), query.transactions.end(),
                               wait.transaction.id);
   };
-  std::vector<LockId> locks;
-  context_.source.list_leaf_waits(locks);
   WaitReport report{query.round};
-  for (const LockId lock : locks) {
-    const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
-    if (wait && is_requested(*wait)) {
+  const LockVisitor report_wait = [&](LockId lock) {
+    if (const std::optional<WaitRecord> wait = context_.source.find_wait(lock);
+        wait && is_requested(*wait)) {
       append_wait(report, *wait);
     }
-    co_await runner.count_steps(kRecordStepCount);
-  }
+  };
+  co_await visit_locks(runner, LockSet::leaf_waits, report_wait);
   send_chunk(report, true);
 }
 
 Task WaitReporter::report_holds(SliceRunner& runner, HoldQuery query) {
   HoldReport report{query.round};
+  const LockVisitor report_hold = [&](LockId lock) {
+    if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
+      report.entries.push_back(make_entry(query.round, *hold));
+      send_chunk(report, false);
+    }
+  };
+  if (query.includes_all) {
+    co_await visit_locks(runner, LockSet::blocking_locks, report_hold);
+  }
   std::vector<LockId> locks;
   for (const TransactionId transaction : query.transactions) {
     locks.clear();
     context_.source.list_blocking_locks(transaction, locks);
     for (const LockId lock : locks) {
-      if (const std::optional<HoldRecord> hold = context_.source.find_hold(lock)) {
-        report.entries.push_back(make_entry(query.round, *hold));
-        send_chunk(report, false);
-      }
+      report_hold(lock);
       co_await runner.count_steps(kRecordStepCount);
     }
     co_await runner.count_steps(kRecordStepCount);
@@ -269,8 +387,11 @@ Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
 
 Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,
                                ConfirmationReport& report) {
-  for (const LockCheck& check : query.checks) {
-    append_confirmation(check, report);
+  report.entries.reserve(query.checks.size());
+  for (std::size_t index = 0; index < query.checks.size(); ++index) {
+    prefetch_batch(context_.source, query.checks, index,
+                   [](const LockCheck& check) { return check.lock.lock; });
+    append_confirmation(query.checks[index], report);
     co_await runner.count_steps(kRecordStepCount);
   }
   context_.confirmations.add_query(std::move(query));
@@ -305,19 +426,31 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
     co_await runner.count_steps(kMaxChunkSize * kRecordStepCount);
   }
   CancelReport report{command.round};
-  for (const LockVersion victim : command.victims) {
+  const bool is_focused = command.round.number == focused_round_number_;
+  for (std::size_t index = 0; index < command.victims.size(); ++index) {
+    prefetch_batch(context_.source, command.victims, index, &LockVersion::lock);
+    const LockVersion victim = command.victims[index];
     if (context_.confirmations.is_needed_by_earlier_term(victim, command.nodes_in_term) ||
         !context_.source.cancel_victim(victim)) {
       report.uncancelled_victims.push_back(victim);
     }
     co_await runner.count_steps(kCancelStepCount);
-    if (pacer_.is_active(work_time_) && ++cancel_count_ <= kMaxPacedCancelCount &&
-        cancel_count_ % kCancelBatchSize == 0) {
-      resume_time_ = work_time_ + kCancelBatchInterval;
+    if (!is_focused && try_delay_next_cancel()) {
       co_await runner.end_slice();
     }
   }
   context_.outbox.send(resolver_, report);
+}
+
+// The intervals count from the schedule, so a slow event loop does not lower the rate.
+bool WaitReporter::try_delay_next_cancel() {
+  const bool is_slow = ++cancel_count_ <= kMaxSlowCancelCount;
+  if (is_slow
+          ? !pacer_.is_active(work_time_) || cancel_count_ % kCancelBatchSize != 0
+          : cancel_count_ > kMaxPacedCancelCount || cancel_count_ % (2 * kCancelBatchSize) != 0) {
+    return false;
+  }
+  return (queues_[kCancelQueue].resume_time += kCancelBatchInterval) > work_time_;
 }
 
 }  // namespace interlock::deadlock

@@ -44,6 +44,7 @@ class WaitReporter {
 
   void request_round(MonotonicTime now);
   void receive_message(MonotonicTime now, const WaitQuery& query);
+  void receive_message(MonotonicTime now, const FocusQuery& query);
   void receive_message(MonotonicTime now, OmittedWaitQuery query);
   void receive_message(MonotonicTime now, HoldQuery query);
   void receive_message(MonotonicTime now, ConfirmationQuery query);
@@ -53,11 +54,25 @@ class WaitReporter {
   MonotonicTime get_next_deadline() const;
 
  private:
+  // The queries of each are answered in their order.
+  enum QueueIndex : std::uint8_t { kFocusedQueue, kCancelQueue, kMainQueue, kQueueCount };
+
+  struct TaskQueue {
+    std::deque<SliceRunner> tasks;
+    MonotonicTime resume_time = MonotonicTime::min();
+  };
+
+  using LockVisitor = std::function<void(LockId)>;
+
   MonotonicTime get_request_time() const;
-  SliceRunner& add_task(MonotonicTime now);
+  // Uses the queue of the focused round instead if that is `round`.
+  SliceRunner& add_task(MonotonicTime now, RoundId round, QueueIndex index = kMainQueue);
+  void run_slice(MonotonicTime now, TaskQueue& queue);
+  Task visit_locks(SliceRunner& runner, LockSet set, LockVisitor visit);
   Task report_waits(SliceRunner& runner, WaitQuery query);
-  Task append_holds(SliceRunner& runner, std::span<const LockId> locks, WaitReport& report,
-                    std::vector<LockCheck>& checks);
+  Task report_recent_names(SliceRunner& runner, RoundId round);
+  Task report_named_locks(SliceRunner& runner, FocusQuery query);
+  void append_awaited_names(WaitReport& report, LockId lock, TransactionId transaction);
   Task send_early_confirmations(SliceRunner& runner, RoundId round,
                                 std::span<const LockCheck> checks);
   Task report_omitted_waits(SliceRunner& runner, OmittedWaitQuery query);
@@ -68,6 +83,7 @@ class WaitReporter {
   Task check_locks(SliceRunner& runner, ConfirmationQuery& query, ConfirmationReport& report);
   void append_confirmation(const LockCheck& check, ConfirmationReport& report) const;
   Task cancel_victims(SliceRunner& runner, CancelCommand command);
+  bool try_delay_next_cancel();
   template <typename Record>
   LockEntry make_entry(RoundId round, const Record& record) const;
   template <typename Report>
@@ -81,10 +97,13 @@ class WaitReporter {
   MonotonicTime earliest_request_time_;
   MonotonicTime work_time_;  // A time that has come, for get_next_deadline().
   // Queries in progress. The resolver's limit on concurrent rounds bounds them.
-  std::deque<SliceRunner> tasks_;
+  std::array<TaskQueue, kQueueCount> queues_;
   RoundPacer pacer_;
-  MonotonicTime resume_time_ = MonotonicTime::min();  // Of tasks_.
-  std::uint32_t cancel_count_ = 0;                    // Since the latest complete round began.
+  std::uint32_t cancel_count_ = 0;          // Since the latest complete round began.
+  std::uint32_t focused_round_number_ = 0;  // Of the latest.
+  // The next focused round begins with the waits since this time, and with these conversions.
+  MonotonicTime focus_time_ = MonotonicTime::min();
+  std::uint32_t conversion_cursor_ = 0;
 };
 
 }  // namespace interlock::deadlock

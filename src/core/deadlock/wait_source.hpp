@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <interlock/types.hpp>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -63,6 +64,11 @@ struct HoldRecord {
   Mode held_mode = Mode::NL;
 };
 
+enum class LockSet : std::uint8_t { non_leaf_waits, leaf_waits, conversions, blocking_locks };
+
+// The most locks that one call of a WaitSource scans or prefetches.
+inline constexpr std::size_t kLockBatchSize = 64;
+
 class WaitSource {
  public:
   virtual ~WaitSource() = default;
@@ -77,19 +83,28 @@ class WaitSource {
   // or a blocking lock. One may be listed until that part ends.
   virtual std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const = 0;
 
-  // These append the IDs of queued requests. The cost of the first does not depend on the number
-  // of leaf waits.
-  virtual void list_non_leaf_waits(std::vector<LockId>& locks) const = 0;
-  virtual void list_leaf_waits(std::vector<LockId>& locks) const = 0;
-  virtual std::uint32_t get_leaf_wait_count() const = 0;
+  virtual std::uint32_t get_lock_count(LockSet set) const = 0;
+  // Appends the next batch of `set` from `cursor`, which is 0 at first. Returns the next cursor, or
+  // 0 after the last batch. A scan covers each lock that stays in the set throughout.
+  virtual std::uint32_t scan_locks(LockSet set, std::uint32_t cursor,
+                                   std::vector<LockId>& locks) const = 0;
+  // Starts to load the records of a batch, so that their cache misses overlap.
+  virtual void prefetch_locks(std::span<const LockId> locks) const = 0;
+  // Appends up to one batch of the latest non-leaf waits that were queued at `time` or later.
+  virtual void list_recent_waits(MonotonicTime time, std::vector<LockId>& locks) const = 0;
+  // Appends the waits and the blocking locks whose HashedName has `name_hash`. Returns false, with
+  // only some, if over `max_count` locks have that name.
+  virtual bool try_list_named_locks(std::uint64_t name_hash, std::size_t max_count,
+                                    std::vector<LockId>& locks) = 0;
+  // Appends at least the waits of the transaction part that has `lock`. Returns false, with only
+  // some, if they exceed a batch.
+  virtual bool try_list_part_waits(LockId lock, std::vector<LockId>& locks) const = 0;
+
   // Empty if `lock` no longer has a queued request.
   virtual std::optional<WaitRecord> find_wait(LockId lock) const = 0;
   // Appends the ID of each lock of `transaction` that has had a blocking notice. The cost does not
   // depend on the transaction's other locks.
   virtual void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const = 0;
-  // Appends those of all transactions and returns true, unless there are more than `max_count`.
-  virtual bool try_list_all_blocking_locks(std::size_t max_count,
-                                           std::vector<LockId>& locks) const = 0;
   // Empty if `lock` is no longer held.
   virtual std::optional<HoldRecord> find_hold(LockId lock) const = 0;
   // The same, with the strongest mode that the lock has held without interruption, and in one

@@ -7,11 +7,13 @@
 
 namespace interlock::deadlock {
 
-void WaitTable::reserve_waits(std::size_t wait_count) {
-  locks_.reserve(2 * wait_count);
+void WaitTable::reserve_locks(std::size_t wait_count, std::size_t hold_count) {
+  locks_.reserve(wait_count + hold_count);
   wait_indexes_.reserve(wait_count);
   transactions_.reserve(wait_count);
   resources_.reserve(wait_count);
+  transaction_indexes_.reserve(wait_count);
+  resource_indexes_.reserve(wait_count);
 }
 
 void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {

@@ -38,8 +38,7 @@ struct ReportedResource {
 
 class WaitTable {
  public:
-  void reserve_waits(std::size_t wait_count);
-  void reserve_locks(std::size_t lock_count) { locks_.reserve(lock_count); }
+  void reserve_locks(std::size_t wait_count, std::size_t hold_count);
   void add_wait(NodeId node, const WaitEntry& entry);
   // Ignores a lock whose transaction has no wait. If its resource has none, only its part of the
   // transaction counts: the requests that it blocks may be omitted leaf waits.

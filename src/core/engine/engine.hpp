@@ -195,7 +195,7 @@ class Engine {
       std::uint32_t cursor, std::uint32_t slot_count,
       const std::function<void(const LockDescription&)>& visit) const;
   // The same for the held locks that have had a blocking notice. The first cursor is {}.
-  using BlockingLockCursor = std::pair<TransactionId, std::uint32_t>;
+  using BlockingLockCursor = std::uint32_t;
   std::optional<BlockingLockCursor> scan_blocking_locks(
       BlockingLockCursor cursor, std::uint32_t lock_count,
       const std::function<void(const LockDescription&)>& visit) const;

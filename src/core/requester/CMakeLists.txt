@@ -1,6 +1,7 @@
 interlock_add_component(
   requester
-  SOURCES admission.cpp answer_handler.cpp keeper_link.cpp locator.cpp lock_name_index.cpp
+  SOURCES admission.cpp answer_handler.cpp blocking_lock_table.cpp
+          keeper_link.cpp locator.cpp lock_name_index.cpp
           lock_table.cpp
           master_link.cpp persistent_lock_publisher.cpp transaction_preparer.cpp
           request_completer.cpp request_monitor.cpp requester.cpp requester_wait_source.cpp

@@ -139,17 +139,18 @@ void Admission::handle_message(MemberId /*sender*/, const BlockingProbeReply& re
 
 // Visits the next slice of the queued requests.
 std::vector<PoolIndex> Admission::list_chained_waits() {
-  const std::set<PoolIndex>& waits = table_.get_wait_index().get_non_leaf_waits();
+  const PoolIndexSet& waits = table_.get_wait_index().get_non_leaf_waits();
   std::vector<PoolIndex> locks;
-  auto wait = waits.lower_bound(scan_cursor_);
-  for (std::uint32_t count = 0; count < context_.slice_size && wait != waits.end();
-       ++count, ++wait) {
-    const PoolIndex transaction = table_[*wait].transaction;
-    if (transaction != 0 && !table_.is_cancelled(*wait) && has_blocked(transaction)) {
-      locks.push_back(*wait);
+  scan_cursor_ = waits.find_next(scan_cursor_);
+  for (std::uint32_t count = 0; count < context_.slice_size && scan_cursor_ != 0; ++count) {
+    const PoolIndex lock = table_.get_requests()[scan_cursor_].lock;
+    const PoolIndex transaction = table_[lock].transaction;
+    if (transaction != 0 && table_.has_request(lock, RequestState::queued) &&
+        !table_.is_cancelled(lock) && has_blocked(transaction)) {
+      locks.push_back(lock);
     }
+    scan_cursor_ = waits.find_next(scan_cursor_ + 1);
   }
-  scan_cursor_ = wait != waits.end() ? *wait : 0;
   return locks;
 }
 

@@ -33,15 +33,20 @@ class LockNameIndex {
   }
 
   // Calls visit(lock) for each lock whose name has `name_hash`, and rarely for another. `visit`
-  // must not create or destroy a lock.
+  // must not create or destroy a lock. Stops after about `max_count`, and then returns false.
   template <typename Visitor>
-  void visit_locks(std::uint64_t name_hash, Visitor&& visit) {
+  bool visit_locks(std::uint64_t name_hash, Visitor&& visit, std::size_t max_count = SIZE_MAX) {
     index_oldest_locks(recent_locks_.size());
     if (const PoolIndex lock = first_locks_.find_first(name_hash)) {
       visit(lock);
     }
-    IndexList<Duplicate>(duplicate_lists_.find_first(name_hash))
-        .visit_all(duplicates_, [&](PoolIndex duplicate) { visit(duplicates_[duplicate].lock); });
+    const IndexList<Duplicate> list(duplicate_lists_.find_first(name_hash));
+    PoolIndex duplicate = list.get_front();
+    for (; duplicate != 0 && max_count != 0; --max_count) {
+      visit(duplicates_[duplicate].lock);
+      duplicate = list.get_next(duplicates_, duplicate);
+    }
+    return duplicate == 0;
   }
 
   // The two dependent cache misses of visit_locks().

@@ -325,6 +325,7 @@ void LockTable::trim_memory(TrimBudget& budget) {
   transactions_.records_.trim_memory(budget);
   transactions_.name_index_.trim_memory(budget);
   name_index_.trim_memory(budget);
+  wait_index_.trim_memory(budget);
   names_.trim_memory(budget);
   values_.trim_memory(budget);
 }

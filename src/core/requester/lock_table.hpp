@@ -135,8 +135,9 @@ class LockTable {
 
   // See LockNameIndex. These cover every record, whatever its owner and binding.
   template <typename Visitor>
-  void visit_named_locks(std::uint64_t name_hash, Visitor&& visit) {
-    name_index_.visit_locks(name_hash, visit);
+  bool visit_named_locks(std::uint64_t name_hash, Visitor&& visit,
+                         std::size_t max_count = SIZE_MAX) {
+    return name_index_.visit_locks(name_hash, visit, max_count);
   }
   void prefetch_name(std::uint64_t name_hash) const { name_index_.prefetch_slot(name_hash); }
   void prefetch_named_locks(std::uint64_t name_hash) const { name_index_.prefetch_lock(name_hash); }

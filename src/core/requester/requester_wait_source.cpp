@@ -22,32 +22,93 @@ std::vector<TransactionId> RequesterWaitSource::list_joined_transactions(
   return transactions;
 }
 
-void RequesterWaitSource::list_non_leaf_waits(std::vector<LockId>& locks) const {
-  for (const PoolIndex lock : index_.get_non_leaf_waits()) {
-    locks.push_back(table_.get_lock_id(lock));
-  }
-  for (const PoolIndex lock : index_.get_undelivered_waits()) {
-    locks.push_back(table_.get_lock_id(lock));
-  }
+const PoolIndexSet& RequesterWaitSource::get_indexes(LockSet set) const {
+  return set == LockSet::non_leaf_waits ? index_.get_non_leaf_waits()
+         : set == LockSet::leaf_waits   ? index_.get_leaf_waits()
+         : set == LockSet::conversions  ? index_.get_conversions()
+                                        : index_.get_blocking_locks().get_entries();
 }
 
-void RequesterWaitSource::list_leaf_waits(std::vector<LockId>& locks) const {
-  index_.get_waits().visit_all(table_.get_requests(), [&](PoolIndex index) {
-    if (const RequestRecord& request = table_.get_requests()[index]; request.is_leaf_wait) {
-      locks.push_back(table_.get_lock_id(request.lock));
+std::uint32_t RequesterWaitSource::get_lock_count(LockSet set) const {
+  return get_indexes(set).get_size();
+}
+
+std::uint32_t RequesterWaitSource::scan_locks(LockSet set, std::uint32_t cursor,
+                                              std::vector<LockId>& locks) const {
+  const PoolIndexSet& indexes = get_indexes(set);
+  std::array<PoolIndex, kLockBatchSize> batch{};
+  std::size_t count = 0;
+  for (cursor = indexes.find_next(cursor); cursor != 0 && count < batch.size();
+       cursor = indexes.find_next(cursor + 1)) {
+    batch[count++] = set == LockSet::blocking_locks ? index_.get_blocking_locks()[cursor].lock
+                                                    : table_.get_requests()[cursor].lock;
+  }
+  for (const PoolIndex lock : std::span(batch).first(count)) {
+    table_.get_locks().prefetch_record(lock);
+  }
+  for (const PoolIndex lock : std::span(batch).first(count)) {
+    locks.push_back(table_.get_lock_id(lock));
+  }
+  return cursor;
+}
+
+void RequesterWaitSource::prefetch_locks(std::span<const LockId> locks) const {
+  for (const LockId id : locks) {
+    table_.get_locks().prefetch_record(get_record_index(id));
+  }
+  for (const LockId id : locks) {
+    if (const LockIndex lock = table_.find_record(id); lock != 0) {
+      table_.get_requests().prefetch_record(table_[lock].request);
+      table_.get_transactions().get_records().prefetch_record(table_[lock].transaction);
     }
-  });
+  }
 }
 
-std::uint32_t RequesterWaitSource::get_leaf_wait_count() const {
-  return index_.get_wait_count() - index_.get_non_leaf_waits().size();
+void RequesterWaitSource::list_recent_waits(MonotonicTime time, std::vector<LockId>& locks) const {
+  const Pool<RequestRecord>& requests = table_.get_requests();
+  PoolIndex request = index_.get_waits().get_back(requests);
+  for (std::size_t count = std::min<std::size_t>(index_.get_wait_count(), kLockBatchSize);
+       count != 0 && requests[request].queued_time >= time; --count) {
+    if (index_.get_non_leaf_waits().contains(request)) {
+      locks.push_back(table_.get_lock_id(requests[request].lock));
+    }
+    request = requests[request].links.previous;
+  }
+}
+
+bool RequesterWaitSource::try_list_named_locks(std::uint64_t name_hash, std::size_t max_count,
+                                               std::vector<LockId>& locks) {
+  const auto append_lock = [&](PoolIndex lock) {
+    const LockRecord& record = table_[lock];
+    if ((record.request != 0 ||
+         (record.has_blocked && index_.get_blocking_locks().find_entry(lock) != 0)) &&
+        HashedName(record.name.get_view()).hash == name_hash) {
+      locks.push_back(table_.get_lock_id(lock));
+    }
+  };
+  return table_.visit_named_locks(name_hash, append_lock, max_count);
+}
+
+bool RequesterWaitSource::try_list_part_waits(LockId lock, std::vector<LockId>& locks) const {
+  const PoolIndex transaction = table_[table_.find_lock(lock)].transaction;
+  if (transaction == 0) {
+    locks.push_back(lock);
+    return true;
+  }
+  const std::vector<PoolIndex> active_locks =
+      table_.get_transactions().list_active_locks(transaction, kLockBatchSize);
+  for (const PoolIndex active_lock : active_locks) {
+    locks.push_back(table_.get_lock_id(active_lock));
+  }
+  return active_locks.size() < kLockBatchSize;
 }
 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   const PoolIndex lock = find_live_lock(id);
   if (lock == 0 || table_.is_cancelled(lock) ||
       !(table_.has_request(lock, RequestState::queued) ||
-        (table_.has_final_grant(lock) && index_.get_undelivered_waits().contains(lock)))) {
+        (table_.has_final_grant(lock) &&
+         index_.get_non_leaf_waits().contains(table_[lock].request)))) {
     return std::nullopt;
   }
   const LockRecord& record = table_[lock];
@@ -63,26 +124,17 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .sequence = table_.has_final_grant(lock) ? kGrantedSequence : request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
-                    .is_leaf = request.is_leaf_wait};
+                    .is_leaf = index_.get_leaf_waits().contains(record.request)};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
                                               std::vector<LockId>& locks) const {
-  const WaitIndex::TransactionEntries& entries = index_.get_blocking_locks();
-  std::for_each(entries.lower_bound({transaction, 0}),
-                entries.upper_bound({transaction, UINT32_MAX}),
-                [&](const auto& entry) { locks.push_back(table_.get_lock_id(entry.second)); });
-}
-
-bool RequesterWaitSource::try_list_all_blocking_locks(std::size_t max_count,
-                                                      std::vector<LockId>& locks) const {
-  if (index_.get_blocking_locks().size() > max_count) {
-    return false;
+  const BlockingLockTable& entries = index_.get_blocking_locks();
+  const PoolIndex first_entry = entries.find_first_entry(transaction);
+  for (PoolIndex entry = first_entry; entry != 0;) {
+    locks.push_back(table_.get_lock_id(entries[entry].lock));
+    entry = entries.get_next_entry(entry) != first_entry ? entries.get_next_entry(entry) : 0;
   }
-  for (const auto& [transaction, lock] : index_.get_blocking_locks()) {
-    locks.push_back(table_.get_lock_id(lock));
-  }
-  return true;
 }
 
 std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {

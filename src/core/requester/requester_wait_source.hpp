@@ -17,13 +17,16 @@ class RequesterWaitSource final : public WaitSource {
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override;
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  void list_non_leaf_waits(std::vector<LockId>& locks) const override;
-  void list_leaf_waits(std::vector<LockId>& locks) const override;
-  std::uint32_t get_leaf_wait_count() const override;
+  std::uint32_t get_lock_count(LockSet set) const override;
+  std::uint32_t scan_locks(LockSet set, std::uint32_t cursor,
+                           std::vector<LockId>& locks) const override;
+  void prefetch_locks(std::span<const LockId> locks) const override;
+  void list_recent_waits(MonotonicTime time, std::vector<LockId>& locks) const override;
+  bool try_list_named_locks(std::uint64_t name_hash, std::size_t max_count,
+                            std::vector<LockId>& locks) override;
+  bool try_list_part_waits(LockId lock, std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId id) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
-  bool try_list_all_blocking_locks(std::size_t max_count,
-                                   std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
   bool cancel_victim(LockVersion lock) override;
@@ -32,6 +35,8 @@ class RequesterWaitSource final : public WaitSource {
   }
 
  private:
+  // The blocking locks are entries of their table, and the waits are requests.
+  const PoolIndexSet& get_indexes(LockSet set) const;
   // Returns 0 unless a running client owns the lock.
   PoolIndex find_live_lock(LockId id) const;
   TransactionSummary summarize_part(PoolIndex lock) const;
@@ -39,7 +44,7 @@ class RequesterWaitSource final : public WaitSource {
   const NodeContext& context_;
   Admission& admission_;
   RequestCompleter& completer_;
-  const LockTable& table_;
+  LockTable& table_;
   const WaitIndex& index_ = table_.get_wait_index();
 };
 

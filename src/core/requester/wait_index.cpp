@@ -5,24 +5,28 @@ namespace interlock {
 [[gnu::noinline]] void WaitIndex::add_wait(PoolIndex lock) {
   waits_.push_back(requests_, locks_[lock].request);
   ++wait_count_;
-  requests_[locks_[lock].request].is_leaf_wait = true;
+  leaf_waits_.insert(locks_[lock].request);
+  if (locks_[lock].held_mode) {
+    conversions_.insert(locks_[lock].request);
+  }
   record_contention(lock);
 }
 
 [[gnu::noinline]] void WaitIndex::remove_wait(PoolIndex lock) {
   waits_.erase(requests_, locks_[lock].request);
   --wait_count_;
-  requests_[locks_[lock].request].is_leaf_wait = false;
-  non_leaf_waits_.erase(lock);
+  for (PoolIndexSet* const waits : {&non_leaf_waits_, &leaf_waits_, &conversions_}) {
+    waits->erase(locks_[lock].request);
+  }
 }
 
 [[gnu::noinline]] void WaitIndex::add_undelivered_wait(PoolIndex lock) {
-  undelivered_waits_.insert(lock);
+  non_leaf_waits_.insert(locks_[lock].request);
   record_contention(lock);
 }
 
 [[gnu::noinline]] void WaitIndex::remove_undelivered_wait(PoolIndex lock) {
-  undelivered_waits_.erase(lock);
+  non_leaf_waits_.erase(locks_[lock].request);
 }
 
 void WaitIndex::remove_lock(LockIndex lock) {
@@ -32,52 +36,47 @@ void WaitIndex::remove_lock(LockIndex lock) {
 }
 
 [[gnu::noinline]] void WaitIndex::remove_blocking_lock(PoolIndex lock) {
-  if (blocking_states_.erase(lock) != 0) {
-    const std::pair entry(transactions_.get_transaction_id(lock), lock);
-    blocking_locks_.erase(entry);
-    strong_blocking_locks_.erase(entry);
+  if (const PoolIndex entry = blocking_locks_.find_entry(lock)) {
+    blocking_locks_.remove_entry(entry);
   }
 }
 
 [[gnu::noinline]] void WaitIndex::update_blocking_lock(PoolIndex lock) {
-  const auto state = blocking_states_.find(lock);
-  if (state == blocking_states_.end()) {
+  const PoolIndex entry = blocking_locks_.find_entry(lock);
+  if (entry == 0) {
     return;
   }
   ++edge_change_count_;
   const Mode held_mode = locks_[lock].held_mode.value_or(Mode::NL);
-  if ((get_conflict_mask(held_mode) & state->second.blocked_modes) != 0) {
-    index_held_mode(lock, state->second);
+  if ((get_conflict_mask(held_mode) & blocking_locks_[entry].blocked_modes) != 0) {
+    index_held_mode(entry);
   } else {
-    remove_blocking_lock(lock);
+    blocking_locks_.remove_entry(entry);
   }
 }
 
-void WaitIndex::index_held_mode(PoolIndex lock, BlockingLock& blocking_lock) {
-  const Mode held_mode = locks_[lock].held_mode.value_or(Mode::NL);
+void WaitIndex::index_held_mode(PoolIndex entry) {
+  const LockRecord& record = locks_[blocking_locks_[entry].lock];
+  const Mode held_mode = record.held_mode.value_or(Mode::NL);
   for (const Mode mode : kAllModes) {
-    std::optional<std::uint32_t>& version = blocking_lock.hold_versions[get_mode_index(mode)];
+    std::optional<std::uint32_t>& version =
+        blocking_locks_[entry].hold_versions[get_mode_index(mode)];
     if (!is_at_least(held_mode, mode)) {
       version.reset();
     } else if (!version) {
-      version = locks_[lock].version;
+      version = record.version;
     }
   }
-  const std::pair entry(transactions_.get_transaction_id(lock), lock);
-  if (held_mode >= Mode::PR) {
-    strong_blocking_locks_.insert(entry);
-  } else {
-    strong_blocking_locks_.erase(entry);
-  }
+  blocking_locks_.set_strength(entry, held_mode >= Mode::PR);
 }
 
 Mode WaitIndex::get_mode_held_since(PoolIndex lock, std::uint32_t version) const {
   Mode held_mode = Mode::NL;
-  if (const auto entry = blocking_states_.find(lock); entry != blocking_states_.end()) {
+  if (const PoolIndex entry = blocking_locks_.find_entry(lock)) {
     const std::uint32_t current_version = locks_[lock].version;  // Versions wrap around.
     for (const Mode mode : kAllModes) {
       const std::optional<std::uint32_t> first_version =
-          entry->second.hold_versions[get_mode_index(mode)];
+          blocking_locks_[entry].hold_versions[get_mode_index(mode)];
       if (first_version && current_version - version <= current_version - *first_version) {
         held_mode = mode;
       }
@@ -88,10 +87,12 @@ Mode WaitIndex::get_mode_held_since(PoolIndex lock, std::uint32_t version) const
 
 PoolIndex WaitIndex::find_strong_blocking_lock(TransactionId transaction,
                                                PoolIndex previous_lock) const {
-  for (const PoolIndex start : {previous_lock, PoolIndex{0}}) {
-    const auto entry = strong_blocking_locks_.upper_bound({transaction, start});
-    if (entry != strong_blocking_locks_.end() && entry->first == transaction) {
-      return entry->second;
+  const PoolIndex previous = previous_lock != 0 ? blocking_locks_.find_entry(previous_lock) : 0;
+  for (const PoolIndex entry : {previous != 0 ? blocking_locks_.get_next_entry(previous) : 0,
+                                blocking_locks_.find_first_entry(transaction)}) {
+    if (entry != 0 && blocking_locks_[entry].transaction == transaction &&
+        blocking_locks_[entry].is_strong) {
+      return blocking_locks_[entry].lock;
     }
   }
   return 0;
@@ -112,10 +113,9 @@ void WaitIndex::record_notice(PoolIndex lock, ModeMask blocked_modes) {
 }
 
 void WaitIndex::add_blocking_lock(PoolIndex lock, ModeMask blocked_modes) {
-  BlockingLock& blocking_lock = blocking_states_[lock];
-  blocking_lock.blocked_modes |= blocked_modes;
-  blocking_locks_.emplace(transactions_.get_transaction_id(lock), lock);
-  index_held_mode(lock, blocking_lock);
+  const PoolIndex entry = blocking_locks_.add_lock(lock, transactions_.get_transaction_id(lock));
+  blocking_locks_[entry].blocked_modes |= blocked_modes;
+  index_held_mode(entry);
 }
 
 void WaitIndex::remove_transaction(PoolIndex transaction) {
@@ -142,9 +142,9 @@ void WaitIndex::remove_transaction(PoolIndex transaction) {
 
 void WaitIndex::reclassify_wait(PoolIndex lock) {
   const PoolIndex request = locks_[lock].request;
-  if (request != 0 && requests_[request].is_leaf_wait && !is_leaf_wait(lock)) {
-    requests_[request].is_leaf_wait = false;
-    non_leaf_waits_.insert(lock);
+  if (leaf_waits_.contains(request) && !is_leaf_wait(lock)) {
+    leaf_waits_.erase(request);
+    non_leaf_waits_.insert(request);
   }
 }
 
@@ -153,9 +153,7 @@ bool WaitIndex::is_leaf_wait(PoolIndex lock) const {
   if (record.held_mode || (record.transaction != 0 && record.links.next != lock)) {
     return false;  // It converts, or is not the only one of its transaction's active_locks.
   }
-  const TransactionId transaction = transactions_.get_transaction_id(lock);
-  const auto entry = blocking_locks_.lower_bound({transaction, 0});
-  return entry == blocking_locks_.end() || entry->first != transaction;
+  return blocking_locks_.find_first_entry(transactions_.get_transaction_id(lock)) == 0;
 }
 
 }  // namespace interlock

@@ -1,10 +1,9 @@
 // The queued requests and the blocking locks of this node, for deadlock detection and operators.
 #pragma once
 
-#include <array>
-#include <map>
 #include <set>
 
+#include "requester/blocking_lock_table.hpp"
 #include "requester/transaction_table.hpp"
 
 namespace interlock {
@@ -14,7 +13,7 @@ namespace interlock {
 // contention, and not with the number of cached locks that have ever had a notice.
 class WaitIndex {
  public:
-  // Pairs of a transaction's ID and the index of one of its locks or parts.
+  // Pairs of a transaction's ID and the index of one of its parts.
   using TransactionEntries = std::set<std::pair<TransactionId, PoolIndex>>;
 
   WaitIndex(const Pool<LockRecord>& locks, Pool<RequestRecord>& requests,
@@ -38,12 +37,15 @@ class WaitIndex {
     }
   }
   void remove_transaction(PoolIndex transaction);
+  void trim_memory(TrimBudget& budget) { blocking_locks_.trim_memory(budget); }
 
   const IndexList<RequestRecord>& get_waits() const { return waits_; }  // Oldest first.
   std::uint32_t get_wait_count() const { return wait_count_; }
-  const std::set<PoolIndex>& get_non_leaf_waits() const { return non_leaf_waits_; }  // Their locks.
-  const std::set<PoolIndex>& get_undelivered_waits() const { return undelivered_waits_; }
-  const TransactionEntries& get_blocking_locks() const { return blocking_locks_; }
+  // These three contain the indexes of requests. An undelivered wait is only in the first.
+  const PoolIndexSet& get_non_leaf_waits() const { return non_leaf_waits_; }
+  const PoolIndexSet& get_leaf_waits() const { return leaf_waits_; }
+  const PoolIndexSet& get_conversions() const { return conversions_; }
+  const BlockingLockTable& get_blocking_locks() const { return blocking_locks_; }
   // Those that have had a queued request or a blocking lock.
   const TransactionEntries& get_joined_parts() const { return joined_parts_; }
   std::uint64_t get_edge_change_count() const { return edge_change_count_; }
@@ -51,19 +53,13 @@ class WaitIndex {
   // That is NL unless it was a blocking lock by then.
   Mode get_mode_held_since(PoolIndex lock, std::uint32_t version) const;
   // Returns the blocking lock of `transaction` in PR, PW or EX that follows `previous_lock` in
-  // cyclic order, or 0 if it has none. Takes logarithmic time.
+  // cyclic order, or 0 if it has none.
   PoolIndex find_strong_blocking_lock(TransactionId transaction, PoolIndex previous_lock = 0) const;
 
  private:
-  struct BlockingLock {
-    ModeMask blocked_modes = 0;  // Of all its notices.
-    // By mode: the version since which the lock has held at least that mode.
-    std::array<std::optional<std::uint32_t>, kModeCount> hold_versions;
-  };
-
   void add_blocking_lock(PoolIndex lock, ModeMask blocked_modes);
   void update_blocking_lock(PoolIndex lock);
-  void index_held_mode(PoolIndex lock, BlockingLock& blocking_lock);
+  void index_held_mode(PoolIndex entry);
   void remove_blocking_lock(PoolIndex lock);
   // Records that `lock` waits or blocks.
   void record_contention(PoolIndex lock);
@@ -75,11 +71,10 @@ class WaitIndex {
   const TransactionTable& transactions_;
   IndexList<RequestRecord> waits_;
   std::uint32_t wait_count_ = 0;
-  std::set<PoolIndex> non_leaf_waits_;
-  std::set<PoolIndex> undelivered_waits_;  // Locks whose requests are not in waits_.
-  TransactionEntries blocking_locks_;
-  TransactionEntries strong_blocking_locks_;  // Those in PR, PW or EX.
-  std::map<PoolIndex, BlockingLock> blocking_states_;
+  PoolIndexSet non_leaf_waits_;
+  PoolIndexSet leaf_waits_;
+  PoolIndexSet conversions_;
+  BlockingLockTable blocking_locks_;
   TransactionEntries joined_parts_;
   std::uint64_t edge_change_count_ = 0;
 };

@@ -55,6 +55,8 @@ int main(int argument_count, char** arguments) {
   using namespace interlock::deadlock;
   register_scenario("cycle_of_1000", [] { return make_ring(1, 1000); });
   register_scenario("5000_cycles", [] { return make_disjoint_cycles(5000); });
+  register_scenario(
+      "200000_cycles", [] { return make_disjoint_cycles(200'000); }, 1);
   register_scenario("behind_20000_waiters", [] { return make_cycle_behind_waiters(20'000); });
   register_scenario("through_500000_locks",
                     [] { return make_cycle_through_large_transaction(500'000); });

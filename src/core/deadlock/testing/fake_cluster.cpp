@@ -8,6 +8,7 @@ FakeCluster::FakeCluster(NodeMask members, std::uint32_t max_unfiltered_wait_cou
   const DetectorConfig config{
       .max_unfiltered_wait_count = max_unfiltered_wait_count,
       .max_inline_lock_count = kMaxInlineLockCount,
+      .part_lock_count = kPartLockCount,
       .job_executor = [this](Job job) { jobs_.emplace_back(now_ + job_duration, std::move(job)); }};
   for (NodeId id = 0; id < kScenarioNodeCount; ++id) {
     Node& node = nodes_[id];

@@ -20,6 +20,7 @@ class FakeCluster {
 
   static constexpr NodeMask kAllNodes = get_node_bit(kScenarioNodeCount) - 1;
   static constexpr std::uint32_t kMaxInlineLockCount = 8;
+  static constexpr std::uint32_t kPartLockCount = 12;
 
   explicit FakeCluster(NodeMask members = kAllNodes, std::uint32_t max_unfiltered_wait_count = 0);
 

@@ -1,11 +1,15 @@
 #include "deadlock/testing/fake_wait_source.hpp"
 
+#include "base/name.hpp"
+
 namespace interlock::deadlock {
 
 void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& spec) {
   locks_.emplace(lock, Lock{spec, now});
   ++transactions_[spec.transaction].lock_count;
+  locks_by_name_hash_[HashedName(spec.name).hash].push_back(lock);
   if (spec.requested_mode) {
+    transactions_[spec.transaction].requests.push_back(lock);
     waits_.insert(lock);
     record_edge_change(spec);
   }
@@ -13,6 +17,7 @@ void FakeWaitSource::add_lock(MonotonicTime now, LockId lock, const LockSpec& sp
 
 void FakeWaitSource::add_blocking_notice(LockId lock) {
   if (transactions_.at(get_lock(lock).spec.transaction).blocking_locks.insert(lock).second) {
+    blocking_locks_.insert(lock);
     record_edge_change(get_lock(lock).spec);
   }
 }
@@ -36,6 +41,7 @@ void FakeWaitSource::release_lock(LockId lock) {
   Transaction& transaction = transactions_.at(get_lock(lock).spec.transaction);
   --transaction.lock_count;
   transaction.blocking_locks.erase(lock);
+  blocking_locks_.erase(lock);
   waits_.erase(lock);
   locks_.erase(lock);
 }
@@ -44,22 +50,61 @@ MonotonicTime FakeWaitSource::get_oldest_wait_time() const {
   return waits_.empty() ? kNever : locks_.at(*waits_.begin()).queued_time;
 }
 
-void FakeWaitSource::list_waits(bool is_leaf, std::vector<LockId>& locks) const {
-  for (int pass = 0; pass < (lists_waits_twice ? 2 : 1); ++pass) {
-    std::copy_if(waits_.begin(), waits_.end(), std::back_inserter(locks),
-                 [&](LockId lock) { return is_leaf_wait(locks_.at(lock).spec) == is_leaf; });
+// `lock` is a blocking lock if `set` is theirs, and otherwise a wait.
+bool FakeWaitSource::is_in_set(LockSet set, LockId lock) const {
+  const LockSpec& spec = locks_.at(lock).spec;
+  return set == LockSet::blocking_locks ||
+         (set == LockSet::conversions ? spec.held_mode.has_value()
+                                      : is_leaf_wait(spec) == (set == LockSet::leaf_waits));
+}
+
+std::uint32_t FakeWaitSource::get_lock_count(LockSet set) const {
+  return set == LockSet::blocking_locks
+             ? blocking_locks_.size()
+             : std::ranges::count_if(waits_, [&](LockId lock) { return is_in_set(set, lock); });
+}
+
+std::uint32_t FakeWaitSource::scan_locks(LockSet set, std::uint32_t cursor,
+                                         std::vector<LockId>& locks) const {
+  const std::set<LockId>& candidates = set == LockSet::blocking_locks ? blocking_locks_ : waits_;
+  auto lock = candidates.lower_bound(LockId{cursor});
+  for (std::size_t count = 0; lock != candidates.end() && count < kLockBatchSize; ++lock) {
+    if (is_in_set(set, *lock)) {
+      locks.insert(locks.end(), lists_waits_twice && set != LockSet::blocking_locks ? 2 : 1, *lock);
+      ++count;
+    }
+  }
+  return lock != candidates.end() ? static_cast<std::uint32_t>(*lock) : 0;
+}
+
+void FakeWaitSource::list_recent_waits(MonotonicTime time, std::vector<LockId>& locks) const {
+  auto lock = waits_.rbegin();
+  for (std::size_t count = 0; lock != waits_.rend() && count < kLockBatchSize; ++lock, ++count) {
+    if (locks_.at(*lock).queued_time >= time && is_in_set(LockSet::non_leaf_waits, *lock)) {
+      locks.push_back(*lock);
+    }
   }
 }
 
-void FakeWaitSource::list_non_leaf_waits(std::vector<LockId>& locks) const {
-  list_waits(false, locks);
+bool FakeWaitSource::try_list_named_locks(std::uint64_t name_hash, std::size_t max_count,
+                                          std::vector<LockId>& locks) {
+  const std::vector<LockId>& named_locks = locks_by_name_hash_[name_hash];
+  if (named_locks.size() > max_count) {
+    return false;
+  }
+  std::ranges::copy_if(named_locks, std::back_inserter(locks), [this](LockId lock) {
+    return waits_.contains(lock) || blocking_locks_.contains(lock);
+  });
+  return true;
 }
 
-void FakeWaitSource::list_leaf_waits(std::vector<LockId>& locks) const { list_waits(true, locks); }
-
-std::uint32_t FakeWaitSource::get_leaf_wait_count() const {
-  return std::count_if(waits_.begin(), waits_.end(),
-                       [this](LockId lock) { return is_leaf_wait(locks_.at(lock).spec); });
+bool FakeWaitSource::try_list_part_waits(LockId lock, std::vector<LockId>& locks) const {
+  const std::vector<LockId>& requests = transactions_.at(locks_.at(lock).spec.transaction).requests;
+  if (requests.size() > kLockBatchSize) {
+    return false;
+  }
+  locks.insert(locks.end(), requests.begin(), requests.end());
+  return true;
 }
 
 bool FakeWaitSource::is_leaf_wait(const LockSpec& spec) const {
@@ -92,19 +137,6 @@ void FakeWaitSource::list_blocking_locks(TransactionId transaction,
     const std::set<LockId>& blocking_locks = found->second.blocking_locks;
     locks.insert(locks.end(), blocking_locks.begin(), blocking_locks.end());
   }
-}
-
-bool FakeWaitSource::try_list_all_blocking_locks(std::size_t max_count,
-                                                 std::vector<LockId>& locks) const {
-  std::set<LockId> all_locks;
-  for (const auto& [number, transaction] : transactions_) {
-    all_locks.insert(transaction.blocking_locks.begin(), transaction.blocking_locks.end());
-    if (all_locks.size() > max_count) {
-      return false;
-    }
-  }
-  locks.insert(locks.end(), all_locks.begin(), all_locks.end());
-  return true;
 }
 
 std::optional<HoldRecord> FakeWaitSource::find_hold(LockId lock) const {

@@ -31,13 +31,16 @@ class FakeWaitSource final : public WaitSource {
   MonotonicTime get_oldest_wait_time() const override;
   std::uint64_t get_edge_change_count() const override { return edge_change_count_; }
   std::vector<TransactionId> list_joined_transactions(std::size_t max_count) const override;
-  void list_non_leaf_waits(std::vector<LockId>& locks) const override;
-  void list_leaf_waits(std::vector<LockId>& locks) const override;
-  std::uint32_t get_leaf_wait_count() const override;
+  std::uint32_t get_lock_count(LockSet set) const override;
+  std::uint32_t scan_locks(LockSet set, std::uint32_t cursor,
+                           std::vector<LockId>& locks) const override;
+  void prefetch_locks(std::span<const LockId> /*locks*/) const override {}
+  void list_recent_waits(MonotonicTime time, std::vector<LockId>& locks) const override;
+  bool try_list_named_locks(std::uint64_t name_hash, std::size_t max_count,
+                            std::vector<LockId>& locks) override;
+  bool try_list_part_waits(LockId lock, std::vector<LockId>& locks) const override;
   std::optional<WaitRecord> find_wait(LockId lock) const override;
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
-  bool try_list_all_blocking_locks(std::size_t max_count,
-                                   std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId lock) const override;
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override {
     return is_unchanged(lock) ? find_hold(lock.lock) : std::nullopt;
@@ -54,9 +57,10 @@ class FakeWaitSource final : public WaitSource {
     std::uint32_t lock_count = 0;
     std::uint32_t edge_change_count = 0;  // Its queued requests and notices so far.
     std::set<LockId> blocking_locks;
+    std::vector<LockId> requests;  // Also those that have ended.
   };
 
-  void list_waits(bool is_leaf, std::vector<LockId>& locks) const;
+  bool is_in_set(LockSet set, LockId lock) const;
   bool is_leaf_wait(const LockSpec& spec) const;
   void record_edge_change(const LockSpec& spec);
   TransactionSummary make_summary(const LockSpec& spec) const;
@@ -64,6 +68,9 @@ class FakeWaitSource final : public WaitSource {
   boost::unordered_flat_map<LockId, Lock> locks_;
   boost::unordered_flat_map<std::uint64_t, Transaction> transactions_;
   std::set<LockId> waits_;
+  std::set<LockId> blocking_locks_;
+  // Also those that have been released.
+  boost::unordered_flat_map<std::uint64_t, std::vector<LockId>> locks_by_name_hash_;
   std::uint64_t edge_change_count_ = 0;
   std::set<TransactionId> joined_transactions_;
 };
