@@ -21,6 +21,9 @@ namespace interlock {
 }
 
 [[gnu::noinline]] void WaitIndex::add_undelivered_wait(PoolIndex lock) {
+  if (requests_[locks_[lock].request].request.has_flag(kAdoption)) {
+    return;  // It is in no queue, and the waiters depend on the orphan until it is delivered.
+  }
   non_leaf_waits_.insert(locks_[lock].request);
   record_contention(lock);
 }

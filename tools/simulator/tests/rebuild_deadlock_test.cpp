@@ -155,6 +155,28 @@ TEST_F(UndeliveredGrantTest, BreaksCycleWhileALaterConversionIsQueued) {
   EXPECT_TRUE(null_lock_.is_pending());
 }
 
+// The adoption can still fail, and the request waits for the orphan either way.
+TEST(UndeliveredAdoptionTest, ClosesNoCycleUntilItIsGranted) {
+  ScriptedCluster cluster({.node_count = 1});
+  ClientTransaction& owner = cluster.begin_transaction(0);
+  ASSERT_EQ(
+      cluster.wait_for_outcome(cluster.request_lock(owner, "row", Mode::EX, {.persistent = true})),
+      StatusCode::ok);
+  cluster.get_client().end_transaction(owner, {.orphan = true});
+  cluster.run_for(1s);
+  ClientTransaction& adopter = cluster.begin_transaction(0);
+  cluster.get_injector().disconnect_from_disk(0, 300ms);
+  const ClientLock& adoption =
+      cluster.request_lock(adopter, "row", Mode::EX, {.persistent = true, .adopt_orphan = true});
+  cluster.run_for(50ms);
+  const ClientLock& request = cluster.queue_lock(adopter, "row", Mode::PR);
+  cluster.run_for(150ms);
+  EXPECT_TRUE(adoption.is_pending());
+  EXPECT_TRUE(request.is_queued());
+  EXPECT_EQ(cluster.wait_for_outcome(adoption), StatusCode::ok);
+  EXPECT_EQ(cluster.wait_for_outcome(request), StatusCode::deadlock);
+}
+
 // Every lease has lapsed, so a request that is granted on arrival gets no event.
 class LapsedLeaseTest : public testing::Test {
  protected:
