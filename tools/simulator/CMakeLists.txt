@@ -8,13 +8,14 @@ interlock_add_component(simulator
           checks/fault_log.cpp checks/history.cpp checks/notice_checker.cpp
           checks/order_checker.cpp checks/outcome_checker.cpp checks/value_checker.cpp
           checks/orphan_model.cpp checks/token_checker.cpp checks/wait_graph.cpp
+          checks/arbiter_checker.cpp cluster/simulated_voters.cpp scenario/voter_fault_schedule.cpp
           cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
           cluster/simulated_log_area.cpp cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp scenario/orphan_resolver.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp
-  LIBRARIES interlock_engine interlock_lock_log_testing Threads::Threads)
+  LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
@@ -46,11 +47,17 @@ interlock_add_test(prepared_transaction SHARDS 4
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp
                    LIBRARIES interlock_simulator Threads::Threads)
+interlock_add_test(voter_protocol SOURCES tests/arbiter_random_test.cpp tests/voter_fault_test.cpp
+                   tests/voter_recovery_test.cpp
+                   LIBRARIES interlock_simulator)
 set(seed_count 5000)
 if(INTERLOCK_SANITIZER)
   set(seed_count 400)
 endif()
 target_compile_definitions(simulation_test PRIVATE INTERLOCK_SIMULATOR_SEED_COUNT=${seed_count})
+math(EXPR arbiter_seed_count "${seed_count} / 5")
+target_compile_definitions(voter_protocol_test PRIVATE
+                           INTERLOCK_ARBITER_SEED_COUNT=${arbiter_seed_count})
 if(NOT INTERLOCK_SANITIZER) # A sanitizer's own memory dominates the resident size.
   interlock_add_test(engine_memory SOURCES tests/memory_test.cpp LIBRARIES interlock_simulator)
 endif()

@@ -4,6 +4,7 @@
 #include "simulator/scenario/fault_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
+#include "simulator/scenario/voter_fault_schedule.hpp"
 
 namespace interlock::simulator {
 namespace {
@@ -82,8 +83,18 @@ void randomize_timing(Random& random, ClusterOptions& options) {
   options.join_timeout = random.draw_choice<Duration>({3s, 30s});
 }
 
-void run_scenario(CheckedCluster& cluster, Random& random, Duration network_delay,
-                  bool is_extended) {
+// A swap takes three round trips and two stores, in the time that the single service has for one.
+VoterOptions make_voter_options(const ClusterOptions& options) {
+  return {.min_delay = options.disk.min_delay / 4,
+          .max_delay = options.disk.max_delay / 4,
+          .duplicate_percent = 2,
+          .max_store_duration = options.disk.max_delay / 4,
+          .read_timeout = options.engine.membership.timing.suspicion_timeout / 2,
+          .max_clock_drift_ppm = options.max_clock_drift_ppm};
+}
+
+void run_scenario(CheckedCluster& cluster, Random& random, std::uint64_t seed,
+                  Duration network_delay, bool is_extended) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
   Workload workload(cluster, client, random,
@@ -98,6 +109,7 @@ void run_scenario(CheckedCluster& cluster, Random& random, Duration network_dela
     }
   }
   cluster.wait_until_stable();
+  VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
   schedule.run_faults();
   cluster.get_scheduler().run_for(workload.start_burst() + 100ms);
   workload.drain_sessions();
@@ -112,10 +124,13 @@ void run_scenario(CheckedCluster& cluster, Random& random, Duration network_dela
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const bool is_extended = seed >= kFirstExtendedSeed;
+  const bool is_extended = seed >= kFirstExtendedSeed && (seed < kFirstVoterSeed || seed % 4 == 0);
   ClusterOptions options = draw_cluster_options(random);
   if (is_extended) {
     randomize_timing(random, options);
+  }
+  if (seed >= kFirstVoterSeed) {
+    options.voters = make_voter_options(options);
   }
   CheckedCluster cluster(options);
   if (is_traced) {
@@ -127,7 +142,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   }
   SeedResult result;
   try {
-    run_scenario(cluster, random, options.network.max_delay, is_extended);
+    run_scenario(cluster, random, seed, options.network.max_delay, is_extended);
   } catch (const std::exception& error) {
     result.failure = fmt::format("{} (at {:.6f} s)", error.what(),
                                  get_seconds(cluster.get_scheduler().get_time()));

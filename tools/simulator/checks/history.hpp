@@ -55,6 +55,12 @@ class History {
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_renewal(MemberId member);
+  // The lease starts no later than `time`, which has passed.
+  void record_renewal(MemberId member, TrueTime time) {
+    const std::optional<TrueTime> previous_time = get_member(member).renewal_time;
+    record_renewal(member);
+    get_member(member).renewal_time = std::max(previous_time.value_or(time), time);
+  }
   void record_fence(MemberId member);
   void record_pause(MemberId member, bool is_paused);
   void record_leave(MemberId member);

@@ -26,8 +26,10 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       random_(options.seed),
       nodes_(options.node_count),
       network_(scheduler_, random_, *this, options.node_count, options.network),
-      disk_(scheduler_, random_, options.disk,
-            [this](const ControlRequest& request) { handle_disk_effect(request); }) {}
+      disk_(scheduler_, random_, options.disk, options.voters,
+            [this](const ControlRequest& request, TrueTime time) {
+              handle_disk_effect(request, time);
+            }) {}
 
 void SimulatedCluster::start_cluster() {
   for (NodeId node = 0; node < get_node_count(); ++node) {
@@ -229,13 +231,13 @@ void SimulatedCluster::probe_member(NodeId node, MemberId member) {
   });
 }
 
-void SimulatedCluster::handle_disk_effect(const ControlRequest& request) {
+void SimulatedCluster::handle_disk_effect(const ControlRequest& request, TrueTime time) {
   if (request.operation == ControlOperation::swap_record) {
     INTERLOCK_TRACE(scheduler_, "disk: {} writes revision {}", format_member(request.issuer),
                     request.revision + 1);
   } else if (request.operation == ControlOperation::write_heartbeat) {
     for (ClusterObserver* observer : observers_) {
-      observer->handle_renewal(request.issuer);
+      observer->handle_renewal(request.issuer, time);
     }
   } else if (request.operation == ControlOperation::fence) {
     INTERLOCK_TRACE(scheduler_, "disk: {} fences {}", format_member(request.issuer),
@@ -413,6 +415,7 @@ void SimulatedCluster::exit_process(NodeId node, bool refuses_connections) {
     observer->handle_process_exit(node, *state.engine);
   }
   log_area_.record_exit(member);
+  disk_.record_exit(node);
   state.engine.reset();
   state.is_paused = false;
   state.refuses_connections = refuses_connections;

@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::function<void(EngineConfig&)> customize_engine;
   NetworkOptions network;
   DiskOptions disk;
+  std::optional<VoterOptions> voters;  // If set, three voters replace the disk service.
   // Each clock runs fast or slow by a random constant of at most this many parts per million.
   std::int64_t max_clock_drift_ppm = 0;
   // Added to the time before each slice of background work, as by a saturated event loop.
@@ -51,8 +52,8 @@ class ClusterObserver {
   // `node` installed a view with a new epoch. Precedes the events of that view.
   virtual void handle_epoch_change(NodeId /*node*/, const View& /*view*/) {}
   virtual void handle_phase_change(NodeId /*node*/, RebuildPhase /*phase*/) {}
-  // The disk accepts a heartbeat of `member`.
-  virtual void handle_renewal(MemberId /*member*/) {}
+  // The disk has accepted a heartbeat of `member`, whose lease starts no later than `time`.
+  virtual void handle_renewal(MemberId /*member*/, TrueTime /*time*/) {}
   // The disk refuses `member`, and every earlier incarnation of its node, from now on.
   virtual void handle_fence(MemberId /*member*/) {}
   // Another member's handler takes over the recovery of `failed`.
@@ -166,7 +167,7 @@ class SimulatedCluster : private NetworkEndpoints {
   void deliver_input(NodeId node, std::uint32_t start_count, Input&& input);
   void report_refusal(NodeId node, MemberId peer);
   void probe_member(NodeId node, MemberId member);
-  void handle_disk_effect(const ControlRequest& request);
+  void handle_disk_effect(const ControlRequest& request, TrueTime time);
 
   void collect_output(NodeId node);
   void report_progress(NodeId node);

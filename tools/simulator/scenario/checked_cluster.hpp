@@ -34,7 +34,9 @@ class CheckedCluster : public SimulatedCluster, private ClusterObserver {
  private:
   void handle_event(NodeId node, const EngineEvent& event) override;
   void handle_epoch_change(NodeId node, const View& view) override;
-  void handle_renewal(MemberId member) override { history_.record_renewal(member); }
+  void handle_renewal(MemberId member, TrueTime time) override {
+    history_.record_renewal(member, time);
+  }
   void handle_fence(MemberId member) override;
   void handle_process_exit(NodeId node, const Engine& engine) override;
 

@@ -117,13 +117,13 @@ void FaultInjector::promote_node(NodeId node) { change_record("promotion", node,
 
 void FaultInjector::change_record(std::string_view name, NodeId node,
                                   bool (*change)(MembershipRecord&, NodeId, WallTime)) {
-  MemoryControlDisk& storage = cluster_.get_disk().get_storage();
+  const MemoryControlDisk& storage = cluster_.get_disk().get_storage();
   MembershipRecord record = decode_record(storage.get_record_bytes());
   if (change(record, node, WallTime(1'000'000s + cluster_.get_scheduler().get_time()))) {
     record_fault(name, {FaultSeverity::benign}, {});
-    storage.execute({.operation = ControlOperation::swap_record,
-                     .revision = storage.get_revision(),
-                     .bytes = encode_record(record)});
+    cluster_.get_disk().submit_operator_request({.operation = ControlOperation::swap_record,
+                                                 .revision = storage.get_revision(),
+                                                 .bytes = encode_record(record)});
   }
 }
 

@@ -14,6 +14,8 @@ class FaultSchedule : private ClusterObserver {
 
   // Runs the simulation until every fault has ended, every node runs and the cluster is stable.
   void run_faults();
+  // Whether the last fault has begun.
+  bool is_finishing() const { return is_finishing_; }
 
  private:
   void handle_phase_change(NodeId node, RebuildPhase phase) override;

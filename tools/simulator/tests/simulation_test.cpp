@@ -82,6 +82,13 @@ const RequiredCoverage kRequiredExtendedCoverage{
     {"operation", {"adopt_lock", "withdraw_recovery"}},
 };
 
+const RequiredCoverage kRequiredVoterCoverage{
+    {"engine", {"fenced_while_running"}},
+    {"fault",
+     {"three_voters_down", "two_voters_down", "voter_clone", "voter_kill", "voter_partition",
+      "voter_pause", "voter_rollback", "voter_wipe"}},
+};
+
 void verify_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
                   const RequiredCoverage& required_coverage) {
   BatchResult result =
@@ -105,6 +112,10 @@ TEST(SimulationTest, KeepsEveryPromiseOnFixedSeeds) {
 
 TEST(SimulationTest, KeepsEveryPromiseOnExtendedSeeds) {
   verify_seeds(kFirstExtendedSeed, 200, kRequiredExtendedCoverage);
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnVoterSeeds) {
+  verify_seeds(kFirstVoterSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10, kRequiredVoterCoverage);
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {

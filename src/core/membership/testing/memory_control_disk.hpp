@@ -49,6 +49,14 @@ class MemoryControlDisk {
   // Models a restart of the disk service: the record and the fences survive, heartbeats do not.
   void restart() { heartbeats_.assign(kMaxNodeCount, {}); }
 
+  // Adopts a record that is stored elsewhere, unless it is older.
+  void advance_record(std::uint64_t revision, const std::string& bytes) {
+    if (revision > revision_) {
+      revision_ = revision;
+      record_bytes_ = bytes;
+    }
+  }
+
   // An observer (incarnation 0) is never fenced.
   bool is_fenced(MemberId member) const {
     const std::uint32_t number = get_incarnation_number(member);

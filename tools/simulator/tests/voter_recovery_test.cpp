@@ -1,0 +1,44 @@
+// Single steps of a voter's recovery that random schedules rarely reach.
+#include <gtest/gtest.h>
+
+#include "arbiter/quorum_client.hpp"
+#include "arbiter/voter.hpp"
+
+namespace interlock::arbiter {
+namespace {
+
+constexpr Ballot kRun{1, 7};
+
+VoterState make_state(const Acceptor& acceptor) { return {{Ballot(), kRun, kRun}, acceptor}; }
+
+// Recovers voter 0 with `own` beside `first` and `second`, and reads the record from it and the
+// second peer. Returns whether that one round has completed the read.
+bool is_read_in_one_round(const Acceptor& own, const Acceptor& first, const Acceptor& second) {
+  Voter voter(0, make_state(own), kRun.token);
+  const std::vector<Ballot> runs(kVoterCount, kRun);
+  voter.receive_peer_reply(1, {.state = {runs, first}});
+  voter.receive_peer_reply(2, {.state = {runs, second}});
+  voter.begin_store();
+  voter.finish_store();
+
+  QuorumClient client(std::chrono::seconds(1), 1);
+  client.submit_request({}, {.operation = ControlOperation::read_record});
+  const Request request = client.take_output().requests.at(0);
+  voter.receive_request({}, 0, request);
+  client.receive_reply({}, 0, voter.take_output().replies.at(0).second);
+  client.receive_reply({}, 2, {.id = request.id, .state = {runs, second}});
+  return !client.take_output().replies.empty();
+}
+
+// Voters 0 and 1 have promised ballot 5 without reporting the record of ballot 3, so the proposer
+// of ballot 5 may still commit another record with revision 1.
+TEST(VoterRecoveryTest, RecordBelowPromiseIsNoVote) {
+  const Acceptor accepted{.promise = {3}, .accepted_ballot = {3}, .record = {.revision = 1}};
+  const Acceptor promised{.promise = {5}};
+  EXPECT_FALSE(is_read_in_one_round(promised, promised, accepted));
+  EXPECT_FALSE(is_read_in_one_round(accepted, promised, accepted));  // A clone has promised.
+  EXPECT_TRUE(is_read_in_one_round({}, {}, accepted));
+}
+
+}  // namespace
+}  // namespace interlock::arbiter
