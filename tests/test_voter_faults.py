@@ -1,11 +1,12 @@
 """Faults of voters under load, checked from what the clients have sent and received."""
 
 import contextlib
+import subprocess
 import time
 
 import pytest
 
-from support.fault_cluster import DEFAULT_TIMING, DISK, SUSPICION_TIMEOUT
+from support.fault_cluster import DEFAULT_TIMING, DISK, LEASE_PERIOD, SUSPICION_TIMEOUT
 from support.namespaces import list_two_way_links
 from support.prepared_load import PreparedLoad, verify_transactions
 from support.resp import get_error_code
@@ -122,6 +123,22 @@ def test_two_voters_down_grant_nothing_and_the_cluster_resumes(inject_fault):
                 assert "no_quorum" in [entry["code"] for entry in cluster.get_status()["problems"]]
             check.load.wait_for_commits(cluster.node_ids)
             time.sleep(1.5)  # An eviction would come within the default suspicion timeout.
+
+
+def test_slow_disks_of_all_voters_delay_an_eviction_and_no_heartbeat():
+    """Each store takes longer than the lease."""
+    with start_voter_cluster(NODE_COUNT) as cluster, check_survival(cluster, [2]) as check:
+        with contextlib.ExitStack() as stack:
+            for voter in cluster.voters.values():
+                tracer = stack.enter_context(subprocess.Popen(
+                    ["strace", "--follow-forks", "--output=/dev/null", "--trace=fsync",
+                     f"--inject=fsync:delay_enter={LEASE_PERIOD * 600:.0f}ms",
+                     f"--attach={voter.pid}"], stderr=subprocess.PIPE))
+                stack.callback(tracer.terminate)
+                assert b"attached" in tracer.stderr.readline()
+            cluster.kill_nodes(2)
+            check.wait_for_takeover()
+        assert count_lapses(cluster) == 0
 
 
 def test_node_that_reaches_one_voter_is_evicted():

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -18,7 +19,8 @@ from support.prepared_load import (Transaction, list_global_ids, prepare_transac
                                    run_checked)
 from support.resp import RespClient, get_error_code
 from support.survival import check_survival
-from support.voter_cluster import VOTER_IDS, create_voter_cluster, start_voter_cluster
+from support.voter_cluster import (VOTER_IDS, attach_loop_device, create_voter_cluster,
+                                   start_voter_cluster)
 from support.waiting import TIMEOUT, wait_until
 
 # Unfences at once, and fences once the file `may-fence` exists.
@@ -143,6 +145,18 @@ def test_voter_refuses_other_keys_clusters_and_state_files():
         assert "belongs to voter 1" in run_command(cluster, "voter", "--id", 0, status=2)
 
 
+def test_unauthenticated_connections_keep_no_client_out():
+    with start_voter_cluster(1, TOLERANT_TIMING) as cluster, contextlib.ExitStack() as stack:
+        for address in cluster.voter_addresses:
+            host, port = address.split(":")
+            connections = [stack.enter_context(socket.create_connection((host, port), TIMEOUT))
+                           for _ in range(300)]
+            for connection, text in zip(connections[-3:], (b"GET /\r\n\r\n", b"O", b"\x16\x03")):
+                connection.sendall(text)
+            assert connections[0].recv(1) == b"", "the oldest one was not displaced"
+        assert cluster.wait_for_redundancy()["is_healthy"]
+
+
 def test_every_voter_is_replaced_online_and_a_returning_one_does_no_harm():
     with start_voter_cluster(3) as cluster, check_survival(cluster) as check:
         for voter_id in VOTER_IDS:
@@ -227,20 +241,6 @@ def test_voter_that_cannot_store_its_state_exits_and_the_others_go_on():
         cluster.wait_for_members([0])
         assert cluster.voters[0].wait(TIMEOUT) == 1
         assert "cannot write" in cluster.read_log("voter-0")
-
-
-@contextlib.contextmanager
-def attach_loop_device(backing_file):
-    backing_file.touch()
-    os.truncate(backing_file, 3 << 30)
-    result = subprocess.run(["losetup", "--find", "--show", backing_file], capture_output=True,
-                            text=True, check=False)
-    if result.returncode != 0:
-        pytest.skip(f"no loop device: {result.stderr.strip()}")
-    try:
-        yield result.stdout.strip()
-    finally:
-        subprocess.run(["losetup", "--detach", result.stdout.strip()], check=True)
 
 
 def test_san_keeps_prepared_locks_and_its_log_waits_for_the_keepers_agent(tmp_path):

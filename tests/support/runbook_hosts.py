@@ -1,4 +1,4 @@
-"""The example hosts of docs/guide/operations.md, on loopback addresses of a private network.
+"""The example hosts of the guide's runbooks, on loopback addresses of a private network.
 
 Each host is a mount namespace with its own /etc, /run, /srv and /var. Only the host names are
 replaced in a command. `systemctl` and `rsync` are the scripts below; the first runs the real units.
@@ -14,8 +14,7 @@ from support.cluster import BINARY, CRASH_REPORT, REPOSITORY
 from support.namespaces import Namespace
 from support.resp import RespClient
 
-ADDRESSES = {name: f"127.0.1.{index}"
-             for index, name in enumerate(("san", "san2", "db0", "db1", "db2", "db3"), start=1)}
+HOST_NAMES = ("san", "san2", "db0", "db1", "db2", "db3")
 
 SYSTEMCTL = r"""#!/bin/bash
 unit=${!#}
@@ -47,17 +46,19 @@ exec cp -a $(printf '%s\n' "$@" | sed -E 's,^([0-9.]+):,/run/hosts/\1,')
 class RunbookHosts:
     """`stack`, an ExitStack, owns the namespaces and the services."""
 
-    def __init__(self, stack):
+    def __init__(self, stack, host_names=HOST_NAMES):
+        self.voter_hosts = {}
+        self._addresses = {name: f"127.0.1.{index}" for index, name in enumerate(host_names, 1)}
         self.node_hosts = {0: "db0", 1: "db1", 2: "db2"}
         self.active_hosts = ["san", *self.node_hosts.values()]  # The last one is the newest.
         self._network = Namespace("net")
         stack.callback(self._network.close)
         self._network.run_command("ip", "link", "set", "lo", "up")
         self._namespaces = {}
-        for name in ADDRESSES:
+        for name in self._addresses:
             self._namespaces[name] = Namespace("mount")
             stack.callback(self._namespaces[name].close)
-        for name in ADDRESSES:
+        for name in self._addresses:
             self._install_package(name)
             stack.callback(self._check_logs, name)
             stack.callback(self.kill_services, name)
@@ -66,19 +67,23 @@ class RunbookHosts:
         return pathlib.Path(f"/proc/{self._namespaces[host_name].process_id}/root{path}")
 
     def run_script(self, host_name, script):
-        """Runs `script` as root, with the ID of the host's node in $ID. Returns its output."""
-        node_ids = {name: node_id for node_id, name in self.node_hosts.items()}
-        script = re.sub(r"\w+", lambda word: ADDRESSES.get(word[0], word[0]), script)
+        """Runs `script` as root, with the ID of the host's node or voter in $ID.
+
+        Returns its output.
+        """
+        node_ids = {name: index
+                    for index, name in (*self.node_hosts.items(), *self.voter_hosts.items())}
+        script = re.sub(r"\w+", lambda word: self._addresses.get(word[0], word[0]), script)
         return self._network.run_command(
             *self._namespaces[host_name].prefix, "env", f"ID={node_ids.get(host_name)}",
             f"NETWORK_PID={self._network.process_id}",
             "PATH=/run/bin:/run/prefix/bin:/usr/sbin:/usr/bin", "bash", "-e", "-c", script)
 
-    def run_section(self, title):
+    def run_section(self, title, page="operations.md"):
         """Runs the shell blocks of a section. A comment that starts with `On` selects hosts."""
-        steps = re.findall(r"(?ms)^# On (.*?)\n(.*?)(?=^# On |\Z)", read_runbooks()[title])
+        steps = re.findall(r"(?ms)^# On (.*?)\n(.*?)(?=^# On |\Z)", read_runbooks(page)[title])
         for selector, script in steps:
-            worker_count = 1 if "one at a time" in selector else len(ADDRESSES)
+            worker_count = 1 if "one at a time" in selector else len(self._addresses)
             with concurrent.futures.ThreadPoolExecutor(worker_count) as executor:
                 host_names = self._select_hosts(re.split("[,:]", selector)[0])
                 list(executor.map(self.run_script, host_names, [script] * len(host_names)))
@@ -93,7 +98,8 @@ class RunbookHosts:
 
     def _select_hosts(self, selector):
         groups = {"every host": self.active_hosts, "the new host": self.active_hosts[-1:],
-                  "each node's host": list(self.node_hosts.values())}
+                  "each node's host": list(self.node_hosts.values()),
+                  "each voter's host": list(self.voter_hosts.values())}
         return groups.get(selector, [selector])
 
     def _install_package(self, name):
@@ -109,7 +115,7 @@ class RunbookHosts:
                            ("/run/bin/systemctl", SYSTEMCTL), ("/run/bin/rsync", RSYNC)):
             self.get_path(name, path).write_text(text)
             self.get_path(name, path).chmod(0o755)
-        for other_name, address in ADDRESSES.items():
+        for other_name, address in self._addresses.items():
             os.symlink(self.get_path(other_name, ""), self.get_path(name, f"/run/hosts/{address}"))
 
     def _check_logs(self, host_name):
@@ -118,9 +124,9 @@ class RunbookHosts:
             assert not CRASH_REPORT.search(log_file.read_text())
 
 
-def read_runbooks():
+def read_runbooks(page="operations.md"):
     """Returns the concatenated shell blocks of each section that has some, by its title."""
-    sections = re.split(r"(?m)^##+ ", (REPOSITORY / "docs/guide/operations.md").read_text())
+    sections = re.split(r"(?m)^##+ ", (REPOSITORY / "docs/guide" / page).read_text())
     scripts = {section.split("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
                for section in sections}
     return {title: script for title, script in scripts.items() if script}

@@ -3,7 +3,11 @@
 import contextlib
 import http.client
 import json
+import os
 import signal
+import subprocess
+
+import pytest
 
 from support.cluster import pause_process, reserve_port, run_interlock, stop_processes
 from support.fault_cluster import DISK, FAULT_TIMING, FaultCluster
@@ -55,10 +59,10 @@ class VoterCluster(FaultCluster):
         return run_interlock("format", "--config", self.config_file, *options,
                              prefix=self.get_operator_prefix())
 
-    def start_voter(self, voter_id, *options):
+    def start_voter(self, voter_id, prefix=()):
         name = get_voter_name(voter_id)
-        self.voters[voter_id] = self.spawn_process(name, "voter", "--id", voter_id, *options,
-                                                   prefix=self._get_host_prefix(name))
+        self.voters[voter_id] = self.spawn_process(name, "voter", "--id", voter_id,
+                                                   prefix=self._get_host_prefix(name) + prefix)
         self._wait_for_pid_file(name, self.voters[voter_id])
 
     def kill_voters(self, *voter_ids):
@@ -119,3 +123,17 @@ def create_voter_cluster(node_count, settings=FAULT_TIMING, has_network=False, *
 def start_voter_cluster(*arguments, **options):
     with create_voter_cluster(*arguments, **options) as cluster:
         yield cluster.start()
+
+
+@contextlib.contextmanager
+def attach_loop_device(backing_file):
+    backing_file.touch()
+    os.truncate(backing_file, 3 << 30)
+    result = subprocess.run(["losetup", "--find", "--show", backing_file], capture_output=True,
+                            text=True, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"no loop device: {result.stderr.strip()}")
+    try:
+        yield result.stdout.strip()
+    finally:
+        subprocess.run(["losetup", "--detach", result.stdout.strip()], check=True)

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMinBackoffRange = std::chrono::milliseconds(4);
 constexpr std::uint32_t kMaxBackoffShift = 8;
+constexpr Duration kMaxStoreEstimate = std::chrono::seconds(1);
+constexpr Duration kProposalPollInterval = std::chrono::milliseconds(10);
 // A reader completes another's proposal this often before it supersedes that.
 constexpr std::uint32_t kMaxWriteBackCount = 2;
 
@@ -52,6 +54,7 @@ void QuorumClient::start_round(MonotonicTime now, PendingOperation operation, Re
                                Duration delay) {
   round.id = ++last_round_id_;
   round.issuer = operation.request.issuer;
+  operation.round_start_time = now;
   operation.round_deadline = round.operation < Operation::prepare
                                  ? std::min(operation.deadline, now + delay + read_timeout_)
                                  : operation.deadline;
@@ -64,7 +67,17 @@ void QuorumClient::start_round(MonotonicTime now, PendingOperation operation, Re
   operations_.emplace(last_round_id_, std::move(operation));
 }
 
+// Membership repeats a slow swap as a new request, which must not supersede the first.
 void QuorumClient::start_prepare(MonotonicTime now, PendingOperation operation) {
+  const bool has_proposal = std::ranges::any_of(operations_, [](const auto& entry) {
+    const Operation type = entry.second.round.operation;
+    return type == Operation::prepare || type == Operation::accept;
+  });
+  if (has_proposal || now < backoff_end_time_) {
+    start_round(now, std::move(operation), {.operation = Operation::read_record},
+                std::max(backoff_end_time_ - now, kProposalPollInterval));
+    return;
+  }
   start_round(now, std::move(operation),
               {.operation = Operation::prepare, .ballot = {++highest_ballot_counter_, random_()}});
 }
@@ -73,6 +86,9 @@ void QuorumClient::retry_after_conflict(MonotonicTime now, PendingOperation oper
   const Duration range =
       kMinBackoffRange * (1 << std::min(operation.conflict_count++, kMaxBackoffShift));
   const Duration delay = range / 2 + Duration(random_() % range.count());
+  // The other proposal needs up to two more stores, each of which takes as long as this round.
+  const Duration store_time = std::min(now - operation.round_start_time, kMaxStoreEstimate);
+  backoff_end_time_ = std::max(backoff_end_time_, now + delay + 2 * store_time);
   start_round(now, std::move(operation), {.operation = Operation::read_record}, delay);
 }
 

@@ -48,6 +48,7 @@ class QuorumClient {
     std::uint64_t swap_token = 0;
     std::uint32_t conflict_count = 0;
     MonotonicTime deadline;
+    MonotonicTime round_start_time;
     MonotonicTime round_deadline;
     MonotonicTime send_time;  // Of the next copy of `round`.
     Request round;
@@ -76,6 +77,7 @@ class QuorumClient {
   Operations operations_;
   std::uint64_t last_round_id_ = 0;
   std::uint64_t highest_ballot_counter_ = 0;
+  MonotonicTime backoff_end_time_;         // No operation prepares a ballot before it.
   std::array<Slot, kMaxNodeCount> slots_;  // The newest that any voter has returned.
   ClientOutput output_;
 };

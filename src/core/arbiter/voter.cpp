@@ -159,12 +159,9 @@ void Voter::answer_client(MonotonicTime now, ClientId client, const Request& req
     }
     reply.renewal_age = now - renewal_time;
   }
-  if (is_accepted) {
-    reply_after_store(client, std::move(reply));
-  } else {
-    reply.outcome = Outcome::superseded;
-    output_.replies.emplace_back(client, std::move(reply));
-  }
+  // A refusal waits too, so that its delay tells the client how long the other proposal needs.
+  reply.outcome = is_accepted ? Outcome::ok : Outcome::superseded;
+  reply_after_store(client, std::move(reply));
 }
 
 void Voter::answer_from_stored_state(ClientId client, const Request& request) {

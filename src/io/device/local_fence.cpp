@@ -17,6 +17,7 @@ namespace interlock::device {
 namespace {
 
 constexpr int kProcessIdBitCount = 22;  // PID_MAX_LIMIT of Linux.
+constexpr std::size_t kFirstEntryIndex = kFenceTableOffset / 4;
 constexpr std::size_t kMappingSize = kFenceTableOffset + kLogBlockSize;
 
 // The offsets of a node's incarnations are contiguous, and ascend.
@@ -45,8 +46,7 @@ void kill_lock_holder(off_t lock_offset) {
 LocalFence::LocalFence(posix::FileDescriptor file) : file_(std::move(file)) {
   void* mapping = ::mmap(nullptr, kMappingSize, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
   posix::check_result(mapping == MAP_FAILED ? -1 : 0, "mmap");
-  fenced_incarnations_ =
-      static_cast<std::uint32_t*>(mapping) + kFenceTableOffset / sizeof(std::uint32_t);
+  fenced_incarnations_ = static_cast<std::uint32_t*>(mapping) + kFirstEntryIndex;
   thread_ = posix::start_thread_without_signals([this] {
     pthread_setname_np(pthread_self(), "interlock-fence");
     run_requests();
@@ -60,7 +60,7 @@ LocalFence::~LocalFence() {
   }
   state_changed_.notify_one();
   thread_.join();
-  ::munmap(fenced_incarnations_ - kFenceTableOffset / sizeof(std::uint32_t), kMappingSize);
+  ::munmap(fenced_incarnations_ - kFirstEntryIndex, kMappingSize);
 }
 
 void LocalFence::fence_writer(MemberId target, CompletionCallback callback) {

@@ -12,6 +12,7 @@ namespace interlock::voter {
 namespace {
 
 constexpr Duration kStatusPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kVoterStartTimeout = std::chrono::seconds(3);
 
 // Sends `request`, if any, before the query.
 std::vector<SurveyedVoter> query_voters(ClusterConfig config, Duration timeout,
@@ -57,6 +58,21 @@ std::vector<SurveyedVoter> survey_voters(const ClusterConfig& config, Duration t
   return query_voters(config, timeout, nullptr);
 }
 
+std::vector<SurveyedVoter> wait_for_voters(const ClusterConfig& config, std::size_t voter_count,
+                                           Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kVoterStartTimeout;
+  while (true) {
+    std::vector<SurveyedVoter> voters = survey_voters(config, timeout);
+    const auto count = std::ranges::count_if(
+        voters, [](const SurveyedVoter& voter) { return voter.status.is_ok(); });
+    if (std::cmp_greater_equal(count, voter_count) ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return voters;
+    }
+    std::this_thread::sleep_for(kStatusPollInterval);
+  }
+}
+
 Status send_until_voting(const ClusterConfig& config, const arbiter::Request& request,
                          std::size_t voter_count, Duration timeout) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
@@ -75,7 +91,7 @@ Status send_until_voting(const ClusterConfig& config, const arbiter::Request& re
 
 Status found_voters(const ClusterConfig& config, arbiter::Record record,
                     std::vector<MemberId> fences, Duration timeout) {
-  const std::vector<SurveyedVoter> voters = survey_voters(config, timeout);
+  const std::vector<SurveyedVoter> voters = wait_for_voters(config, kVoterCount, timeout);
   for (std::size_t id = 0; id < voters.size(); ++id) {
     const Result<VoterStatus>& status = voters[id].status;
     if (!status.is_ok()) {

@@ -31,6 +31,11 @@ struct SurveyedVoter {
 // after `timeout`. Throws as LinkSet does.
 std::vector<SurveyedVoter> survey_voters(const ClusterConfig& config, Duration timeout);
 
+// As survey_voters(), but asks again for a few seconds while fewer than `voter_count` answer, since
+// they may just have been started.
+std::vector<SurveyedVoter> wait_for_voters(const ClusterConfig& config, std::size_t voter_count,
+                                           Duration timeout);
+
 // Repeats `request` to every reachable voter, until `voter_count` of them vote.
 Status send_until_voting(const ClusterConfig& config, const arbiter::Request& request,
                          std::size_t voter_count, Duration timeout);

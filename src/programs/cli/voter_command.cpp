@@ -58,7 +58,7 @@ CommandRunner define_voter_command(CLI::App& command) {
 Status confirm_voter_states(const OperatorOptions& options, const ClusterConfig& config) {
   INTERLOCK_RETURN_IF_ERROR(require_voters(config));
   const std::vector<voter::SurveyedVoter> voters =
-      voter::survey_voters(config, options.get_timeout());
+      voter::wait_for_voters(config, kVoterCount - 1, options.get_timeout());
   std::vector<std::size_t> ids;
   for (std::size_t id = 0; id < voters.size(); ++id) {
     if (voters[id].status.is_ok() && voters[id].status->has_state) {
