@@ -25,15 +25,17 @@ constexpr int kSignalStatusBase = 128;
     ::_exit(kExecFailureStatus);
   }
   ::setpgid(0, 0);
-  ::dup2(output_descriptor, STDOUT_FILENO);
-  ::dup2(output_descriptor, STDERR_FILENO);
+  if (!options.is_user_command) {
+    ::dup2(output_descriptor, STDOUT_FILENO);
+    ::dup2(output_descriptor, STDERR_FILENO);
+  }
   for (const int descriptor : options.inherited_descriptors) {
     ::fcntl(descriptor, F_SETFD, 0);
   }
   sigset_t no_signals;
   sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  ::execv(arguments[0], arguments);
+  ::execvp(arguments[0], arguments);
   ::_exit(kExecFailureStatus);
 }
 
@@ -44,7 +46,8 @@ constexpr int kSignalStatusBase = 128;
 class ChildProcess::Monitor {
  public:
   Monitor(const SpawnOptions& options, int output_descriptor)
-      : thread_(posix::start_thread_without_signals([this, &options, output_descriptor] {
+      : signals_group_(options.is_user_command),
+        thread_(posix::start_thread_without_signals([this, &options, output_descriptor] {
           if (fork_child(options, output_descriptor)) {
             reap_child();
           }
@@ -64,7 +67,7 @@ class ChildProcess::Monitor {
   void send_signal(int signal_number) {
     const std::lock_guard lock(mutex_);
     if (pid_ > 0 && !exit_status_) {
-      ::kill(pid_, signal_number);
+      ::kill(signals_group_ ? -pid_ : pid_, signal_number);
     }
   }
 
@@ -89,6 +92,9 @@ class ChildProcess::Monitor {
     }
     const std::lock_guard lock(mutex_);
     fork_error_ = pid < 0 ? errno : 0;
+    if (pid > 0 && signals_group_) {
+      ::setpgid(pid, pid);  // A signal may precede the child's own call.
+    }
     pid_ = pid;
     state_changed_.notify_all();
     return pid > 0;
@@ -100,11 +106,15 @@ class ChildProcess::Monitor {
     while (::waitid(P_PID, pid_, &child, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
     }
     const std::lock_guard lock(mutex_);
+    if (signals_group_) {
+      ::kill(-pid_, SIGKILL);
+    }
     ::waitpid(pid_, nullptr, 0);
     exit_status_ = child.si_status + (child.si_code == CLD_EXITED ? 0 : kSignalStatusBase);
     state_changed_.notify_all();
   }
 
+  const bool signals_group_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   pid_t pid_ = 0;
@@ -115,7 +125,7 @@ class ChildProcess::Monitor {
 
 Result<ChildProcess> ChildProcess::spawn(const SpawnOptions& options) {
   const std::string& program = options.arguments.at(0);
-  if (::access(program.c_str(), X_OK) != 0) {
+  if (!options.is_user_command && ::access(program.c_str(), X_OK) != 0) {
     return posix::make_file_error("execute", program);
   }
   posix::FileDescriptor log;

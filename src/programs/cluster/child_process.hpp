@@ -22,6 +22,9 @@ struct SpawnOptions {
   std::filesystem::path log_file;
   // Descriptors that stay open in the child, under the same numbers, despite FD_CLOEXEC.
   std::vector<int> inherited_descriptors;
+  // For a user's command line: arguments[0] is searched in PATH, the standard descriptors are the
+  // parent's, and the child's whole process group gets its signals and is killed when it exits.
+  bool is_user_command = false;
 };
 
 // The child has its own process group, so a terminal's SIGINT reaches only the parent, which can
