@@ -99,4 +99,4 @@ Plain locks are as fast as before. These are 10b1764 and 089eeda8, alternating, 
 
 The target of 400 bytes per lock is missed: the keeper's table adds about 125 to what a plain lock costs. The keeper has all orphans, and recovers them alone.
 
-REC-38 is a limit of the membership record, which has no room for a 321st departure. The log changes nothing there.
+REC-38 is a limit of the membership record, which has no room for a 321st departure; see [its entry](bugs/rec-38-full-record.md). The log changes nothing there.

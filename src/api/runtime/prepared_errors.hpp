@@ -34,6 +34,11 @@ inline Status describe_takeover_outcome(Status status) {
   if (status.get_code() == StatusCode::conflict) {
     return {StatusCode::conflict, "a session holds the prepared transaction, or has just ended it"};
   }
+  if (status.get_retry_cause() == RetryCause::recovery) {
+    return {RetryCause::recovery,
+            "a recovery is not complete, or its handler still holds a lock on a name of the "
+            "prepared transaction; retry later"};
+  }
   return status;
 }
 

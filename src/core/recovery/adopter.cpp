@@ -1,6 +1,9 @@
 #include "recovery/adopter.hpp"
 
+#include "base/name.hpp"
 #include "base/status_macros.hpp"
+#include "membership/membership_record.hpp"
+#include "requester/errors.hpp"
 
 namespace interlock {
 
@@ -9,6 +12,10 @@ Result<LockId> Adopter::request_adoption(const LockRequest& request) {
     return requester_.request_lock(request);
   }
   INTERLOCK_RETURN_IF_ERROR(requester_.validate_request(request));
+  if (is_record_full_ && !request.options.adopt_orphan) {
+    return make_limit_error(context_, "the limit of members and unrecovered departures",
+                            kRecoveryBacklogLimit + kMaxNodeCount);
+  }
   LockRequest adoption = request;
   adoption.options.fail_if_retained = request.options.adopt_orphan;
   const PoolIndex lock = requester_.create_unsent_adoption(adoption);
@@ -88,11 +95,32 @@ void Adopter::send_acquire(PoolIndex lock, bool has_claim) {
   requester_.get_link().send_acquire(lock, requester_.get_link().find_route(lock));
 }
 
+// A recovery handler's lock is granted beside a prepared one. The adoption of that transaction
+// must not wait for it on the same node, since the handler itself may be the caller.
+bool Adopter::is_blocked_by_local_lock(PoolIndex lock) {
+  const PoolIndex transaction = table_[lock].transaction;
+  if (transaction == 0 || table_.get_transactions()[transaction].global_id.empty()) {
+    return false;
+  }
+  const HashedName name(table_[lock].name.get_view());
+  const Mode mode = table_.get_request(lock).request.mode;
+  bool is_blocked = false;
+  table_.visit_named_locks(name.hash, [&](PoolIndex holder) {
+    if (table_.find_lock(table_.get_lock_id(holder)) != 0 && !publisher_.is_orphan(holder) &&
+        table_[holder].name.get_view() == name.bytes) {
+      is_blocked |= !are_compatible(table_.find_application_mode(holder).value_or(Mode::NL), mode);
+    }
+  });
+  return is_blocked;
+}
+
 // A handler's adoption then takes over no persistent lock.
 void Adopter::repeat_refused_adoptions() {
   for (const LockId id : std::exchange(publisher_.get_refused_adopters(), {})) {
     if (const PoolIndex lock = find_pending_lock(id); lock != 0 && is_by_handler(lock)) {
       send_acquire(lock, /*has_claim=*/false);
+    } else if (lock != 0 && is_blocked_by_local_lock(lock)) {
+      requester_.get_completer().fail_request(lock, StatusCode::retryable);
     } else {
       tasks_.schedule_retry([this, id] { send_claim(id); });
     }

@@ -19,6 +19,9 @@ class Adopter {
   std::vector<MemberId>& get_running_recoveries() { return running_recoveries_; }
   // The recovery handler lists the retained locks of `departed`.
   void record_listing(MemberId departed) { last_listed_member_ = departed; }
+  // While it is set, the membership record has no room for the recovery of this member, which each
+  // adoption of its handler would need.
+  void set_record_full(bool is_record_full) { is_record_full_ = is_record_full; }
   // Counts the handler's adoptions.
   std::uint64_t get_handler_request_count() const { return handler_request_count_; }
   // Whether the first `count` of those have had their outcome.
@@ -33,6 +36,7 @@ class Adopter {
   bool is_by_handler(PoolIndex lock) const {
     return !table_.get_request(lock).request.has_flag(kFailIfRetained);
   }
+  bool is_blocked_by_local_lock(PoolIndex lock);
   void send_claim(LockId id);
   void handle_reply(LockId id, const KeeperReply& reply);
   void send_acquire(PoolIndex lock, bool has_claim);
@@ -44,6 +48,7 @@ class Adopter {
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   std::vector<MemberId> running_recoveries_;
   MemberId last_listed_member_ = MemberId::none;
+  bool is_record_full_ = false;
   std::uint64_t handler_request_count_ = 0;
   std::deque<LockId> handler_requests_;  // The latest ones, from the oldest that may be pending.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/host_fence.hpp"
+#include "membership/record_changes.hpp"
 
 namespace interlock {
 
@@ -36,6 +37,18 @@ void DepartureRecovery::update_recoveries() {
   release_recoveries();
   start_recoveries();
   finish_recoveries();
+  roles_.adopter.set_record_full(is_record_full());
+}
+
+// A completed recovery makes room by itself, so an adoption waits for that.
+bool DepartureRecovery::is_record_full() const {
+  if (context_.view.departures.size() < kRecoveryBacklogLimit || !completed_recoveries_.empty()) {
+    return false;
+  }
+  const MembershipRecord& record = membership_.get_record();
+  const MemberEntry* const entry = record.find_member(get_node(context_.self));
+  return entry != nullptr && entry->is_provisional && !has_room_for_departure(record) &&
+         std::ranges::none_of(record.departures, &Departure::is_repaired);
 }
 
 bool DepartureRecovery::needs_recovery_handler(const Departure& departure) const {
@@ -162,6 +175,7 @@ Status DepartureRecovery::complete_recovery(MemberId member) {
   if (status.is_ok()) {
     std::erase(running_recoveries_, member);
     completed_recoveries_.try_emplace(member, roles_.adopter.get_handler_request_count());
+    roles_.adopter.set_record_full(false);
   }
   return status;
 }

@@ -28,6 +28,7 @@ class DepartureRecovery {
   bool has_running_recovery() const { return !running_recoveries_.empty(); }
 
  private:
+  bool is_record_full() const;
   bool needs_recovery_handler(const Departure& departure) const;
   MemberId select_recoverer(const Departure& departure) const;
   bool can_start_recovery(const Departure& departure) const;
