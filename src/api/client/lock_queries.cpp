@@ -3,15 +3,25 @@
 namespace interlock::detail {
 namespace {
 
+Result<bool> take_result_part(ClientSession& session, const Operation& operation,
+                              ByteQueue& bytes) {
+  const auto reply = session.query_engine<QueryResultReply>(operation);
+  INTERLOCK_RETURN_IF_ERROR(reply.get_status());
+  bytes.append({reply->bytes.data(), reply->size});
+  return reply->is_last;
+}
+
 // Repeats `operation` until its last QueryResultReply.
 Status take_result_parts(ClientSession& session, const Operation& operation, ByteQueue& bytes) {
-  for (bool is_last = false; !is_last;) {
-    const auto reply = session.query_engine<QueryResultReply>(operation);
-    INTERLOCK_RETURN_IF_ERROR(reply.get_status());
-    bytes.append({reply->bytes.data(), reply->size});
-    is_last = reply->is_last;
+  Result<bool> is_last = false;
+  while (is_last.is_ok() && !*is_last) {
+    is_last = take_result_part(session, operation, bytes);
   }
-  return {};
+  return is_last.get_status();
+}
+
+Operation make_take_operation(PortId port, std::uint64_t key) {
+  return {.type = OperationType::take_query_result, .argument = port, .size = key};
 }
 
 }  // namespace
@@ -28,13 +38,9 @@ Operation make_query_operation(const LockQuery& query, std::uint64_t key) {
   return operation;
 }
 
-Result<std::vector<LockDetails>> take_query_result(ClientSession& session, PortId port,
-                                                   std::uint64_t key) {
-  const Operation operation{
-      .type = OperationType::take_query_result, .argument = port, .size = key};
-  EncodedList<LockDetails> locks;
-  INTERLOCK_RETURN_IF_ERROR(take_result_parts(session, operation, locks.get_queue()));
-  return decode_query_result(locks);
+Result<bool> take_query_part(ClientSession& session, PortId port, std::uint64_t key,
+                             ByteQueue& bytes) {
+  return take_result_part(session, make_take_operation(port, key), bytes);
 }
 
 Result<std::vector<LockDetails>> run_lock_query(Client& client, const LockQuery& query) {
@@ -42,16 +48,19 @@ Result<std::vector<LockDetails>> run_lock_query(Client& client, const LockQuery&
   INTERLOCK_RETURN_IF_ERROR(validate_query(query));
   ClientSession& session = *client.get_session();
   INTERLOCK_RETURN_IF_ERROR(session.run_call(make_query_operation(query, 0), query.filter.name));
-  return take_query_result(session, kSessionPort, 0);
+  ByteQueue bytes;
+  INTERLOCK_RETURN_IF_ERROR(
+      take_result_parts(session, make_take_operation(kSessionPort, 0), bytes));
+  return decode_query_result(EncodedList<LockDetails>(std::move(bytes)));
 }
 
 Result<std::vector<RetainedLock>> run_retained_lock_query(ClientSession& session,
                                                           const Operation& operation) {
   INTERLOCK_RETURN_IF_ERROR(session.run_call(operation));
-  EncodedList<RetainedLock> locks;
+  ByteQueue bytes;
   INTERLOCK_RETURN_IF_ERROR(
-      take_result_parts(session, {.type = OperationType::take_retained_locks}, locks.get_queue()));
-  return locks.decode_elements();
+      take_result_parts(session, {.type = OperationType::take_retained_locks}, bytes));
+  return EncodedList<RetainedLock>(std::move(bytes)).decode_elements();
 }
 
 }  // namespace interlock::detail

@@ -17,10 +17,8 @@ template <typename Element>
 QueryResultReply take_next_part(std::shared_ptr<EncodedList<Element>>& list) {
   QueryResultReply reply;
   if (list) {
-    ByteQueue& queue = list->get_queue();
-    reply.size = queue.get_bytes().copy(reply.bytes.data(), reply.bytes.size());
-    queue.consume(reply.size);
-    reply.is_last = queue.is_empty();
+    reply.size = list->take_bytes(reply.bytes);
+    reply.is_last = list->is_empty();
   }
   if (reply.is_last) {
     list.reset();

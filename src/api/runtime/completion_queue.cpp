@@ -381,9 +381,23 @@ Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std:
   return has_event;
 }
 
-Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key) {
-  EventQueue& events = HandleAccess::get_queue(queue);
-  return detail::take_query_result(*events.get_client().get_session(), events.get_port(), key);
+void LockListReader::read_part() {
+  EventQueue& events = HandleAccess::get_queue(queue_);
+  is_complete_ =
+      detail::take_query_part(*events.get_client().get_session(), events.get_port(), key_, bytes_);
+}
+
+bool LockListReader::try_read_short_list() {
+  read_part();
+  return !is_complete_.is_ok() || *is_complete_;
+}
+
+Result<std::vector<LockDetails>> LockListReader::read_list() {
+  while (is_complete_.is_ok() && !*is_complete_) {
+    read_part();
+  }
+  INTERLOCK_RETURN_IF_ERROR(is_complete_.get_status());
+  return decode_query_result(EncodedList<LockDetails>(std::move(bytes_)));
 }
 
 void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key) {

@@ -5,6 +5,7 @@
 #include <interlock/interlock.hpp>
 
 #include "admin/connection_registry.hpp"
+#include "base/byte_queue.hpp"
 #include "posix/file_descriptor.hpp"
 #include "protocol/lock_query.hpp"
 #include "session/operation.hpp"
@@ -46,8 +47,25 @@ void confirm_exchange(CompletionQueue& queue, LockId lock);
 // the event `released`. The caller then takes the result, or discards it at any time, by `key`.
 Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,
                          void* context);
-Result<std::vector<LockDetails>> take_lock_query_result(CompletionQueue& queue, std::uint64_t key);
 void discard_lock_query_result(CompletionQueue& queue, std::uint64_t key);
+
+// Takes the result of such a query. Any thread may call it, one at a time.
+class LockListReader {
+ public:
+  LockListReader(CompletionQueue& queue, std::uint64_t key) : queue_(queue), key_(key) {}
+
+  // Reads a few KiB. Returns whether read_list() needs no more.
+  bool try_read_short_list();
+  Result<std::vector<LockDetails>> read_list();
+
+ private:
+  void read_part();
+
+  CompletionQueue& queue_;
+  std::uint64_t key_;
+  ByteQueue bytes_;
+  Result<bool> is_complete_ = false;
+};
 
 // The asynchronous Transaction::set_label(). Returns whether the event `released` follows.
 Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std::string_view label,

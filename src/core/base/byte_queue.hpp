@@ -33,6 +33,16 @@ class ByteQueue {
     commit(bytes.size());
   }
 
+  // Copies this queue's bytes instead of those of `other`, if they are fewer and fit before them.
+  void append_queue(ByteQueue other) {
+    if (get_size() > std::min(other.begin_, other.get_size())) {
+      return append(other.get_bytes());
+    }
+    other.begin_ -= get_size();
+    std::ranges::copy(get_bytes(), other.storage_.get_data() + other.begin_);
+    *this = std::move(other);
+  }
+
   // Appends all bytes to `destination`, and empties this queue.
   void move_bytes_to(ByteQueue& destination) {
     destination.append(get_bytes());

@@ -1,6 +1,9 @@
 // A long result, such as the locks of a failed node, outside the C library's heap.
 #pragma once
 
+#include <deque>
+#include <memory>
+#include <span>
 #include <vector>
 
 #include "base/byte_queue.hpp"
@@ -8,24 +11,49 @@
 
 namespace interlock {
 
-// Its memory returns to the kernel when it is freed. Not thread-safe.
+// Its memory returns to the kernel when it is freed. It consists of chunks of whole elements, so it
+// grows without a long copy. A copy of it shares them, and must not be appended to. Not
+// thread-safe.
 template <typename Element>
 class EncodedList {
  public:
+  EncodedList() = default;
+  // `bytes` are all that take_bytes() has returned for another list.
+  explicit EncodedList(ByteQueue bytes) : chunks_{std::make_shared<ByteQueue>(std::move(bytes))} {}
+
   void append_element(const Element& element) {
-    encode_value(element, [this](const void* data, std::size_t size) {
-      bytes_.append({static_cast<const char*>(data), size});
+    if (chunks_.empty() || chunks_.back()->get_size() >= kMinChunkSize) {
+      chunks_.push_back(std::make_shared<ByteQueue>());
+    }
+    encode_value(element, [&chunk = *chunks_.back()](const void* data, std::size_t size) {
+      chunk.append({static_cast<const char*>(data), size});
     });
   }
-  // A list is transferred as its bytes, in parts of any size.
-  ByteQueue& get_queue() { return bytes_; }
+
+  // A list is transferred as its bytes. Moves the next ones to `output`, and returns their number.
+  std::size_t take_bytes(std::span<char> output) {
+    if (chunks_.empty()) {
+      return 0;
+    }
+    const std::string_view chunk = chunks_.front()->get_bytes();
+    const std::size_t size = chunk.copy(output.data(), output.size(), taken_size_);
+    taken_size_ += size;
+    if (taken_size_ == chunk.size()) {
+      chunks_.pop_front();
+      taken_size_ = 0;
+    }
+    return size;
+  }
+  bool is_empty() const { return chunks_.empty(); }
 
   // These two throw ProtocolError if the bytes end inside an element.
   std::size_t count_elements() const {
     std::size_t count = 0;
     Element element;
-    for (Decoder decoder(bytes_.get_bytes()); !decoder.is_exhausted(); ++count) {
-      decoder.read(element);
+    for (const auto& chunk : chunks_) {
+      for (Decoder decoder(chunk->get_bytes()); !decoder.is_exhausted(); ++count) {
+        decoder.read(element);
+      }
     }
     return count;
   }
@@ -36,9 +64,11 @@ class EncodedList {
       elements.reserve(std::max(count, kMaxMappingThreshold / sizeof(Element) + 1));
     }
     elements.resize(count);
-    Decoder decoder(bytes_.get_bytes());
-    for (Element& element : elements) {
-      decoder.read(element);
+    auto element = elements.begin();
+    for (const auto& chunk : chunks_) {
+      for (Decoder decoder(chunk->get_bytes()); !decoder.is_exhausted(); ++element) {
+        decoder.read(*element);
+      }
     }
     return elements;
   }
@@ -49,7 +79,10 @@ class EncodedList {
   static constexpr std::size_t kMaxHeapVectorSize = 256 * 1024;
   static constexpr std::size_t kMaxMappingThreshold = std::size_t{32} << 20;
 
-  ByteQueue bytes_;
+  static constexpr std::size_t kMinChunkSize = 256 * 1024;
+
+  std::deque<std::shared_ptr<ByteQueue>> chunks_;
+  std::size_t taken_size_ = 0;  // Of the first chunk.
 };
 
 }  // namespace interlock

@@ -21,13 +21,12 @@ auto get_queue_key(const ReportedLock& lock) {
                     !details.held_mode, lock.sequence, details.owner, details.transaction);
 }
 
-void sort_reported_locks(std::vector<ReportedLock>& locks) {
-  if (!std::ranges::is_sorted(locks, {}, get_queue_key)) {
-    std::ranges::stable_sort(locks, {}, get_queue_key);
-  }
-}
-
 }  // namespace
+
+bool LockQueryClient::QueueOrder::operator()(const ReportedLock& first,
+                                             const ReportedLock& second) const {
+  return get_queue_key(first) < get_queue_key(second);
+}
 
 Status LockQueryClient::start_query(std::string_view name, Output output,
                                     std::function<void(StatusCode)> handle_end) {
@@ -72,10 +71,9 @@ void LockQueryClient::start_rounds() {
 }
 
 void LockQueryClient::record_part(Round& round, const LockQueryReport& report) {
-  round.locks.insert(round.locks.end(), report.locks.begin(), report.locks.end());
+  round.locks.insert(report.locks.begin(), report.locks.end());
   round.part_count += report.part_count;
   if (report.ends_part && ++round.finished_part_count == round.part_count) {
-    sort_reported_locks(round.locks);
     // The master may not know of its demotion. A serving member then announces the new epoch first.
     barrier_.start_barrier([this, round_id = report.query] { deliver_round(round_id); });
     start_rounds();
@@ -88,13 +86,14 @@ void LockQueryClient::deliver_round(std::uint64_t round_id) {
     return;
   }
   Round& round = entry->second;
-  for (std::size_t count = 0; count < context_.slice_size && !round.query_ids.empty();
-       round.query_ids.pop_front()) {
+  std::size_t count = 0;
+  for (; count < context_.slice_size && !round.locks.empty(); ++count) {
+    round.result.append_element(round.locks.extract(round.locks.begin()).value().details);
+  }
+  for (; count < context_.slice_size && !round.query_ids.empty(); round.query_ids.pop_front()) {
     if (const auto query = queries_.find(round.query_ids.front()); query != queries_.end()) {
-      for (const ReportedLock& lock : round.locks) {
-        query->second.output->append_element(lock.details);
-      }
-      count += 1 + round.locks.size();
+      *query->second.output = round.result;
+      ++count;
       finish_query(query->first, StatusCode::ok);
     }
   }

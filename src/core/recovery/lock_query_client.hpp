@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "directory/shard_map.hpp"
 #include "protocol/lock_query.hpp"
@@ -41,10 +42,16 @@ class LockQueryClient {
     MonotonicTime start_time;
   };
 
+  struct QueueOrder {
+    bool operator()(const ReportedLock& first, const ReportedLock& second) const;
+  };
+
   struct Round {
     std::string name;
     std::deque<std::uint64_t> query_ids;
-    std::vector<ReportedLock> locks;
+    // They move to `result` in slices, once all have arrived.
+    std::multiset<ReportedLock, QueueOrder> locks;
+    EncodedList<LockDetails> result;
     std::uint32_t part_count = 0;  // 0 while it is unknown.
     std::uint32_t finished_part_count = 0;
   };
@@ -52,7 +59,7 @@ class LockQueryClient {
   void enqueue_query(std::uint64_t id, const std::string& name);
   void start_rounds();
   void record_part(Round& round, const LockQueryReport& report);
-  // Finishes one slice of the queries of a complete round, and schedules the next.
+  // Runs one slice of the locks and then the queries of a complete round, and schedules the next.
   void deliver_round(std::uint64_t round_id);
   void finish_query(std::uint64_t id, StatusCode status);
 

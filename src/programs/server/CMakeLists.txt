@@ -6,7 +6,8 @@ interlock_add_component(server
   SOURCES client_command.cpp client_lock_table.cpp client_session.cpp client_socket.cpp
           command_arguments.cpp command_block.cpp command_table.cpp connection.cpp
           connection_commands.cpp connection_set.cpp disk_commands.cpp info_command.cpp
-          interrupted_commands.cpp io_thread_pool.cpp lock_commands.cpp lock_owners.cpp
+          interrupted_commands.cpp io_thread_pool.cpp list_formatter.cpp
+          lock_commands.cpp lock_owners.cpp
           lock_set.cpp node_joiner.cpp node_server.cpp pending_reply.cpp
           prepared_commands.cpp query_commands.cpp
           repeat_guard.cpp terminated_sockets.cpp transaction_commands.cpp

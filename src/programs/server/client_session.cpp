@@ -346,17 +346,32 @@ void ClientSession::undo_request(const HoldResult& hold, PendingReply& reply) {
 }
 
 void ClientSession::finish_lock_query(PendingReply& reply, StatusCode status) {
-  Result<std::vector<LockDetails>> locks = take_lock_query_result(get_service().queue, id_);
   reply.awaits_query = false;
   if (reply.type == ReplyType::adoption) {
+    Result<std::vector<LockDetails>> locks = LockListReader(get_service().queue, id_).read_list();
     const Status outcome =
         locks.is_ok() ? Status(status, {}, reply.retry_cause) : locks.get_status();
     return outcome.is_ok() ? handle_adoption_listing(*std::move(locks)) : fail_adoption(outcome);
   }
-  if (locks.is_ok()) {
-    reply.locks = std::move(*locks);
+  if (status != StatusCode::ok) {
+    discard_lock_query_result(get_service().queue, id_);
+    return count_awaited_event(status);
   }
-  count_awaited_event(locks.is_ok() ? status : locks.get_status().get_code());
+  if (auto locks = get_service().lists.take_short_list(id_, reply, writer_.is_resp3())) {
+    if (locks->is_ok()) {
+      reply.locks = std::move(**locks);
+    }
+    count_awaited_event(locks->get_status().get_code());
+  }
+}
+
+void ClientSession::write_list_reply(ByteQueue bytes) {
+  if (is_closed_) {
+    return count_awaited_event(StatusCode::ok);  // The releases share the reply.
+  }
+  record_activity();
+  writer_.get_buffer().append_queue(std::move(bytes));
+  reply_.reset();
 }
 
 void ClientSession::run_cancellation_slice() {

@@ -153,6 +153,8 @@ class ClientSession {
   // Events, sliced work and the end of the connection.
 
   void handle_event(const Event& event);
+  // Ends the pending query with its reply from the ListFormatter.
+  void write_list_reply(ByteQueue bytes);
   // Whether run_task_slice() would make progress.
   bool has_runnable_task() const { return has_runnable_lock_task() || locks_.has_owner_work(); }
   // Continues the work on all of the connection's locks, for up to kMaxLocksPerSlice of them.

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
 constexpr std::size_t kPeekSize = 512;
 constexpr std::size_t kMaxWriteJobSize = 4096;
+// For one call of write_output(), which a fast reader could otherwise prolong.
+constexpr std::size_t kMaxWriteSize = std::size_t{1} << 20;
 
 // Removes `size` peeked bytes from the socket. Returns false on an error.
 bool discard_input(int descriptor, std::size_t size) {
@@ -87,8 +89,9 @@ void ClientSocket::discard_peeked_input() {
 }
 
 void ClientSocket::write_output(ByteQueue& output) {
-  while (is_open() && is_writable_ && !has_peer_closed_ && !output.is_empty()) {
-    const std::string_view bytes = output.get_bytes();
+  const std::size_t end_size = output.get_size() - std::min(output.get_size(), kMaxWriteSize);
+  while (is_writable() && output.get_size() > end_size) {
+    const std::string_view bytes = output.get_bytes().substr(0, output.get_size() - end_size);
     const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (size >= 0) {
       output.consume(size);
@@ -99,6 +102,7 @@ void ClientSocket::write_output(ByteQueue& output) {
       has_peer_closed_ = true;
     }
   }
+  has_limited_write_ = !output.is_empty();
   discard_peeked_input();
 }
 
@@ -113,6 +117,7 @@ void ClientSocket::begin_write(ByteQueue& output) {
   write_job_.peeked_size = std::exchange(peeked_size_, 0);
   io_threads_.submit_job(write_job_);
   is_writing_ = true;
+  has_limited_write_ = false;
 }
 
 void ClientSocket::WriteJob::run_calls() {

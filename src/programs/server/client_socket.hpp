@@ -38,8 +38,10 @@ class ClientSocket {
   bool has_peeked_input() const { return peeked_size_ != 0; }
   // Whether the socket has input that read_input() has not returned. Makes a system call.
   bool has_new_input() const;
-  // Sends as much of `output` as the socket accepts.
+  // Sends as much of `output` as the socket accepts, up to 1 MiB.
   void write_output(ByteQueue& output);
+  // Whether that call has left output which the socket would accept.
+  bool can_continue_write() const { return has_limited_write_ && is_writable(); }
   // As write_output(), but leaves a copy of a short `output` to the thread pool. Until end_write(),
   // `output` may only grow, and neither the two methods above nor the one below may be called.
   void begin_write(ByteQueue& output);
@@ -63,6 +65,7 @@ class ClientSocket {
     bool has_discarded_input = false;
   };
 
+  bool is_writable() const { return is_open() && is_writable_ && !has_peer_closed_; }
   void discard_peeked_input();
   void watch_socket(int operation);
 
@@ -73,6 +76,7 @@ class ClientSocket {
   WriteJob write_job_;
   std::size_t peeked_size_ = 0;
   bool is_writing_ = false;
+  bool has_limited_write_ = false;
   bool expects_short_input_ = true;
   bool is_readable_ = true;
   bool is_writable_ = true;

@@ -170,8 +170,9 @@ void Connection::prefetch_commands() {
 bool Connection::can_defer_output() {
   const std::size_t size = session_.get_writer().get_buffer().get_size();
   const bool has_push = session_.take_push_flag();
-  return !has_push && size > 0 && size < kMaxDeferredOutputSize && !socket_.has_peer_shut_down() &&
-         session_.has_pending_reply() && !session_.is_waiting_in_queue();
+  return !has_push && !socket_.can_continue_write() && size > 0 && size < kMaxDeferredOutputSize &&
+         !socket_.has_peer_shut_down() && session_.has_pending_reply() &&
+         !session_.is_waiting_in_queue();
 }
 
 // Peeked input stays in the socket only until a reply that is certain to follow.
@@ -235,7 +236,7 @@ bool Connection::has_ended() {
 }
 
 bool Connection::has_work() const {
-  return session_.has_runnable_task() ||
+  return session_.has_runnable_task() || socket_.can_continue_write() ||
          (socket_.is_open() &&
           (pause_ == Pause::slice_used || should_read() || socket_.has_peer_closed()));
 }

@@ -185,6 +185,7 @@ void ConnectionSet::run_round() {
   if (server_.now >= flush_deadline_) {
     schedule_deferred_output();
   }
+  deliver_list_reply();
   end_completed_writes();
   boost::container::static_vector<Connection*, kMaxConnectionsPerRound> round;
   for (; !runnable_.empty() && round.size() + writing_.size() < kMaxConnectionsPerRound;
@@ -201,6 +202,18 @@ void ConnectionSet::run_round() {
   has_queued_writes_ =
       !writing_.empty() && io_threads_.dispatch_jobs(runnable_.empty() || round.empty());
   end_completed_writes();
+}
+
+void ConnectionSet::deliver_list_reply() {
+  if (!server_.service || has_fence_event_) {
+    return;
+  }
+  while (std::optional<ListFormatter::Reply> reply = server_.service->lists.take_reply()) {
+    if (Connection* connection = find_connection(reply->connection)) {
+      connection->get_session().write_list_reply(std::move(reply->bytes));
+      return schedule_connection(*connection);
+    }
+  }
 }
 
 void ConnectionSet::end_completed_writes() {

@@ -57,12 +57,14 @@ class ConnectionSet {
   // Whether the next round is due at once, or within kMaxOutputDelay.
   bool has_immediate_work() const { return !runnable_.empty() || has_queued_writes_; }
   bool has_deferred_output() const {
-    return !deferred_.empty() || !writing_.empty() || !unconfirmed_.empty();
+    return !deferred_.empty() || !writing_.empty() || !unconfirmed_.empty() ||
+           (server_.service && server_.service->lists.has_pending_reply());
   }
 
  private:
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
+  void deliver_list_reply();
   void end_completed_writes();
   void schedule_deferred_output();
   void write_or_defer_output(Connection& connection);

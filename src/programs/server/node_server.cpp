@@ -94,6 +94,7 @@ class NodeServer {
       connections_.run_round();
       check_idle_transactions();
       trim_memory();
+      unmapper_.unmap_slice();
       check_fence();
     }
     stop_serving();
@@ -115,7 +116,7 @@ class NodeServer {
   }
 
   Duration get_wait_timeout() const {
-    if (connections_.has_immediate_work() || can_accept()) {
+    if (connections_.has_immediate_work() || can_accept() || unmapper_.has_blocks()) {
       return Duration::zero();
     }
     if (connections_.has_deferred_output()) {
@@ -290,6 +291,7 @@ class NodeServer {
   const NodeServerOptions& options_;
   detail::NodeLog log_;
   posix::FileDescriptor epoll_;  // Outlives the queue that watches it.
+  DeferredUnmapper unmapper_;    // For the buffers of long replies.
   ServerState state_;
   ConnectionSet connections_;
   std::optional<NodeJoiner> joiner_;

@@ -13,6 +13,7 @@
 #include "base/time.hpp"
 #include "server/client_lock_table.hpp"
 #include "server/interrupted_commands.hpp"
+#include "server/list_formatter.hpp"
 #include "server/resp_parser.hpp"
 
 namespace interlock::server {
@@ -27,6 +28,7 @@ struct LockService {
   ClientLockTable locks;
   Node node;
   CompletionQueue queue;
+  ListFormatter lists{queue};
 };
 
 class ConnectionSet;
