@@ -24,6 +24,7 @@ tests:
       - {series: 'interlock_failed_requests_total{outcome="retryable"}', values: 5x30}
       - {series: 'interlock_locks', values: 10x30}
       - {series: 'interlock_max_locks', values: 100x30}
+      - {series: 'interlock_orphans', values: 0x30}
       - {series: 'interlock_disk_free_bytes', values: 50x30}
       - {series: 'interlock_disk_capacity_bytes', values: 100x30}
       - {series: 'interlock_disk_flush_seconds_bucket{le="0.001024"}', values: 0+6000x30}
@@ -54,6 +55,7 @@ tests:
       - {series: 'interlock_failed_requests_total{outcome="retryable"}', values: 0+1x30}
       - {series: 'interlock_locks', values: 90x30}
       - {series: 'interlock_max_locks', values: 100x30}
+      - {series: 'interlock_orphans', values: 0x30}
       - {series: 'interlock_disk_free_bytes', values: 5x30}
       - {series: 'interlock_disk_capacity_bytes', values: 100x30}
       - {series: 'interlock_disk_flush_seconds_bucket{le="0.001024"}', values: 0+5000x30}

@@ -155,6 +155,18 @@ def test_status_reports_a_reached_limit(create_cluster):
     assert "max_lock_count=2" in get_message(report, "limit_reached")
 
 
+def test_orphans_use_none_of_the_lock_limit(create_cluster):
+    cluster = create_cluster(1, TOLERANT_TIMING + "[limits]\nmax_lock_count = 2\n").start()
+    client = cluster.connect(0)
+    for name in "abc":
+        client.acquire_lock(name, "EX", "PERSISTENT")
+        assert client.run_command("TXN.END", "ORPHAN") == 1
+    assert get_report(cluster, "status")["problems"] == []
+    client.acquire_lock("d", "EX")
+    client.acquire_lock("e", "EX")
+    wait_for_problems(cluster, ["limit_reached"])
+
+
 def test_events_explain_evictions_afterwards():
     with start_fault_cluster(3) as cluster:
         cluster.kill_nodes(2)

@@ -61,7 +61,7 @@ groups:
 
       - alert: InterlockNearLimit
         expr: >
-          interlock_locks / interlock_max_locks > 0.8
+          (interlock_locks - interlock_orphans) / interlock_max_locks > 0.8
           or interlock_transactions / interlock_max_transactions > 0.8
         for: 5m
         labels: {severity: warning}

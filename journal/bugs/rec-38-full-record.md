@@ -12,3 +12,6 @@ So some adoption is refused, or some repair is never recovered. Ranges of incarn
 The handler can still repair under the retained locks. The first `complete_recovery()` makes room, and an adoption after that call waits for it.
 
 **Tests.** `FullRecordRefusesAdoptionAtOnceUntilOneRecoveryCompletes`, which failed before. `tests/regression/recovery/full_record_prevents_adoption.py` shows the limit on real processes, in about 90 s.
+
+That test showed a cubic step: while the claims were pending, each tick checked every departure against every other, with a linear search for each. The check
+does not depend on the departure, and now runs once. The test fell from 9 to 12 s to 0.65 s.

@@ -56,7 +56,7 @@ bool DepartureRecovery::needs_recovery_handler(const Departure& departure) const
          (departure.had_recovery_handler || context_.view.nodes_with_recovery_handler != 0);
 }
 
-// A silent demoted member is passed over. can_start_recovery() still respects its claims.
+// A silent demoted member is passed over. do_departures_permit_start() still respects its claims.
 MemberId DepartureRecovery::select_recoverer(const Departure& departure) const {
   const View& view = context_.view;
   const NodeMask silent_nodes =
@@ -76,17 +76,20 @@ MemberId DepartureRecovery::select_recoverer(const Departure& departure) const {
 // Recoveries run on one member at a time, so another claimant's lease must have expired. An older
 // departure may have run one under a version without claims, which had no fence agents either.
 // Other departures delay nothing, so a crash loop or a failing agent cannot starve a recovery.
-bool DepartureRecovery::can_start_recovery(const Departure& departure) const {
+bool DepartureRecovery::do_departures_permit_start(bool needs_recovery) const {
   const auto permits_start = [&](const Departure& other) {
     return (other.member > context_.self || reports_.is_expired(other.member) ||
             awaits_host_fence(membership_.get_record(), other.member)) &&
-           (!departure.needs_recovery || other.recoverer == context_.self ||
+           (!needs_recovery || other.recoverer == context_.self ||
             reports_.is_expired(other.recoverer));
   };
+  return std::ranges::all_of(context_.view.departures, permits_start);
+}
+
+bool DepartureRecovery::can_start_recovery(const Departure& departure) const {
   return !departure.is_repaired && std::ranges::count(started_recoveries_, departure.member) == 0 &&
          !membership_.is_releasing_recovery(departure.member) &&
          reports_.is_expired(departure.member) &&
-         std::ranges::all_of(context_.view.departures, permits_start) &&
          (departure.recoverer == context_.self || select_recoverer(departure) == context_.self);
 }
 
@@ -117,8 +120,11 @@ void DepartureRecovery::release_recoveries() {
 }
 
 void DepartureRecovery::start_recoveries() {
+  const bool may_start_recovery = do_departures_permit_start(/*needs_recovery=*/true);
+  const bool may_start_other = do_departures_permit_start(/*needs_recovery=*/false);
   for (const Departure& departure : context_.view.departures) {
-    if (!can_start_recovery(departure)) {
+    if (!(departure.needs_recovery ? may_start_recovery : may_start_other) ||
+        !can_start_recovery(departure)) {
       continue;
     }
     if (departure.needs_recovery && departure.recoverer != context_.self) {

@@ -31,6 +31,7 @@ class DepartureRecovery {
   bool is_record_full() const;
   bool needs_recovery_handler(const Departure& departure) const;
   MemberId select_recoverer(const Departure& departure) const;
+  bool do_departures_permit_start(bool needs_recovery) const;
   bool can_start_recovery(const Departure& departure) const;
   void release_recoveries();
   void start_recoveries();

@@ -27,7 +27,7 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (Status status = validate_request(request); !status.is_ok()) {
     return status;
   }
-  if (table_.get_application_lock_count() >= limits_.max_lock_count) {
+  if (get_application_lock_count() >= limits_.max_lock_count) {
     return make_limit_error(context_, "max_lock_count", limits_.max_lock_count);
   }
   const HashedName name(request.name);

@@ -80,6 +80,10 @@ class Requester {
   const LockTable& get_table() const { return table_; }
   std::uint32_t get_delegation_count() const { return grants_.get_delegation_count(); }
   // Does not count delegations and reservations.
+  // What counts against max_lock_count. Guards do not, since the keeper cannot refuse an orphan.
+  std::uint32_t get_application_lock_count() const {
+    return table_.get_application_lock_count() - link_.get_publisher().get_guard_count();
+  }
   std::uint32_t get_lock_count() const {
     return table_.get_locks().get_size() - get_delegation_count() - grants_.get_reservation_count();
   }

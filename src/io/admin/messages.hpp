@@ -129,6 +129,7 @@ struct NodeReport {
   Duration disk_operation_age{};    // Of its oldest outstanding read, write or flush.
   std::string next_address;         // Its own address in its current file. Empty if unreadable.
   std::optional<ImageWait> image_wait;
+  std::uint64_t application_lock_count = 0;  // What counts against max_lock_count.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }

@@ -86,6 +86,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
     }
     report.has_membership_subscriber = has_membership_subscriber();
     statistics = engine.get_statistics();
+    report.application_lock_count = engine.get_application_lock_count();
     if (const std::optional<ThrashingPeriod>& period = engine.get_thrashing_period()) {
       report.thrashing_deadlock = describe_deadlock(period->notice);
       report.thrashing_age = report.time - period->start_time;

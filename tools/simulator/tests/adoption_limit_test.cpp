@@ -4,6 +4,34 @@
 namespace interlock::simulator {
 namespace {
 
+// REC-61.
+TEST(AdoptionLimitTest, OrphansDoNotCountAgainstMaxLockCount) {
+  constexpr std::uint32_t kMaxLockCount = 4;
+  PreparedCluster cluster({.engine = {.limits = {.max_lock_count = kMaxLockCount}}});
+  for (int index = 0; index < 3 * int{kMaxLockCount}; ++index) {
+    const TransactionHandle transaction = cluster.acquire_locks(1, {{fmt::format("{}", index)}});
+    ASSERT_EQ(cluster.wait_for_status(
+                  cluster.prepare_transaction(1, transaction, fmt::format("id/{}", index))),
+              StatusCode::ok);
+    ASSERT_EQ(cluster.wait_for_status(cluster.end_transaction(1, transaction, /*orphan=*/true)),
+              StatusCode::ok);
+  }
+  const auto check_capacity = [&] {
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_EQ(cluster.get_engine(node).get_application_lock_count(), 0);
+      const TransactionHandle transaction =
+          cluster.acquire_locks(node, {{"a"}, {"b"}, {"c"}, {"d"}});
+      EXPECT_EQ(cluster.wait_for_status(cluster.request_lock(node, transaction, {"e"})),
+                StatusCode::retryable);
+      cluster.wait_for_status(cluster.end_transaction(node, transaction, /*orphan=*/false));
+    }
+  };
+  check_capacity();
+  ASSERT_EQ(cluster.wait_for_status(cluster.start_query(2, LockQueryType::end_prepared, "id/0")),
+            StatusCode::ok);
+  check_capacity();
+}
+
 // REC-62. Node 0's handler holds "row" beside the orphan of the prepared transaction "id".
 class HandlerOverlapTest : public testing::Test {
  protected:
@@ -42,6 +70,12 @@ TEST_F(HandlerOverlapTest, HandlerDoesNotWaitForItsOwnLock) {
 
   cluster_.end_transaction(0, repair_, /*orphan=*/false);
   EXPECT_EQ(cluster_.wait_for_status(start_adoption(0)), StatusCode::ok);
+}
+
+TEST_F(HandlerOverlapTest, EndByIdLeavesLockOfHandler) {
+  EXPECT_EQ(cluster_.query_locks(0, LockQueryType::end_prepared, "id").size(), 1);
+  EXPECT_EQ(cluster_.wait_for_status(cluster_.request_lock(2, {}, row_, {.no_wait = true})),
+            StatusCode::conflict);
 }
 
 TEST_F(HandlerOverlapTest, OtherNodeAdoptsOnceHandlerHasReleased) {

@@ -373,10 +373,11 @@ class Diagnoser {
             fmt::format("node {} is near its limit of {} open files, and refuses new sessions", id,
                         report->exhausted_descriptor_limit));
       }
-      for (const auto& [statistic, limit] :
-           {std::pair("lock_count", report->max_lock_count),
-            std::pair("transaction_count", report->max_transaction_count)}) {
-        if (report->get_statistic(statistic) >= limit) {
+      for (const auto& [statistic, count, limit] :
+           {std::tuple("lock_count", report->application_lock_count, report->max_lock_count),
+            std::tuple("transaction_count", report->get_statistic("transaction_count"),
+                       report->max_transaction_count)}) {
+        if (count >= limit) {
           add_problem("limit_reached", get_node_bit(id),
                       fmt::format("node {} has reached max_{}={}, and refuses new requests", id,
                                   statistic, limit));
