@@ -127,6 +127,33 @@ def test_python_block_leaves_a_prepared_transaction_in_force(cluster):
         assert not other.end_prepared_transaction("xa/1")
 
 
+@pytest.mark.bug("CLIENT-60")
+def test_python_end_after_the_block_of_a_prepared_transaction_is_refused(cluster):
+    async def prepare_and_end_late():
+        async with interlock.aio.connect(cluster.get_socket_file(2)) as client:
+            async with client.begin_transaction() as transaction:
+                await transaction.acquire("second", "EX")
+                await transaction.prepare("xa/2")
+            with pytest.raises(interlock.CommandError, match="end_prepared_transaction"):
+                await transaction.end()
+
+    asyncio.run(prepare_and_end_late())
+    with interlock.Client(cluster.get_socket_file(1)) as client:
+        with client.begin_transaction() as transaction:
+            transaction.acquire("first", "EX")
+            transaction.prepare("xa/1")
+        with pytest.raises(interlock.CommandError, match="end_prepared_transaction"):
+            transaction.end()
+        transaction.end(orphan=True)
+        assert client.end_prepared_transaction("xa/1") and client.end_prepared_transaction("xa/2")
+        with client.begin_transaction() as transaction:
+            transaction.acquire("first", "EX")
+            transaction.prepare("xa/1")
+            transaction.end()
+        transaction.end()
+        assert client.list_prepared_transactions() == []
+
+
 def test_python_lock_block_leaves_a_prepared_lock_with_its_transaction(cluster):
     observer = cluster.connect(0)
 

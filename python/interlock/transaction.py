@@ -110,6 +110,7 @@ class Transaction(TransactionHandle[Connection]):
 
         With `orphan`, the persistent locks stay in force as orphans.
         """
+        self._state.check_explicit_end(orphan)
         self._connection.run_release(
             lambda: client_calls.end_transaction(self._state, orphan=orphan), False)
 

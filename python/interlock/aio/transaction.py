@@ -85,6 +85,7 @@ class Transaction(TransactionHandle[Connection]):
         await self._run_command("TXN.DETACH", lock.id)
 
     async def end(self, *, orphan: bool = False) -> None:
+        self._state.check_explicit_end(orphan)
         await self._connection.run_release(
             client_calls.end_transaction(self._state, orphan=orphan), False)
 

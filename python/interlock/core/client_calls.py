@@ -241,7 +241,9 @@ def get_transaction_id(transaction: TransactionState) -> Call[str]:
 
 def end_transaction(transaction: TransactionState, has_failed: bool = False,
                     orphan: bool = False, is_block_exit: bool = False) -> Call[None]:
-    orphan = orphan or (is_block_exit and transaction.unrefused_prepare_count != 0)
+    if is_block_exit and transaction.unrefused_prepare_count != 0:
+        orphan = True
+        transaction.is_left_prepared |= not transaction.has_ended
     is_prepared = False
 
     def make_steps(protocol: Protocol, _call: Call[None]) -> Steps[None]:

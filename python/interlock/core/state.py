@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from interlock.core.resp import encode_command
-from interlock.errors import InterlockError
+from interlock.errors import CommandError, InterlockError
 from interlock.modes import Mode, intersect_modes, is_exchange
 
 # The calls that wait for a change of some state, as keys in arrival order.
@@ -63,6 +63,12 @@ class TransactionState(BlockState):
     unrefused_prepare_count: int = 0
     is_prepared: bool = False  # The node has confirmed it.
     adopted_locks: list[LockState] = field(default_factory=list)  # Of a prepared transaction.
+    is_left_prepared: bool = False  # The exit of its block has not released its locks.
+
+    def check_explicit_end(self, orphan: bool) -> None:
+        if self.is_left_prepared and not orphan:
+            raise CommandError("the exit of its block has left the transaction prepared; "
+                               "end it with end_prepared_transaction()")
 
     def has_undelivered_adoption(self) -> bool:
         return not all(delivery.is_complete for delivery in self.adoptions)
