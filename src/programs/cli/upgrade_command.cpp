@@ -38,6 +38,11 @@ std::vector<std::string> list_upgrade_blockers(const ClusterConfig& config,
                     "node that is no member is unknown",
                     format_node_list(absent_nodes)));
   }
+  if (!has_spare_epoch(record)) {
+    blockers.push_back(
+        fmt::format("move to a new cluster, since epoch {} is too close to the limit of {}",
+                    record.epoch, kMaxEpoch));
+  }
   return blockers;
 }
 
