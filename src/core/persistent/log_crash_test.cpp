@@ -15,6 +15,7 @@ enum class DeviceFault : std::uint8_t { none, acknowledges_early, ignores_flush,
 
 struct CrashOptions {
   std::uint64_t seed = 0;
+  bool reserves_space = true;
   std::uint32_t key_count = 40;
   std::size_t max_value_size = 300;
   int step_count = 1500;
@@ -76,7 +77,7 @@ class CrashRun {
       append_record(random_() % 150 == 0 ? 800 : 1 + random_() % 6);
     } else if (choice < 60) {
       run_slice();
-    } else if (choice < 62) {
+    } else if (choice < 62 && options_.reserves_space) {
       writer_->reserve_space(random_() % (100 << 10));
     } else if (choice < 99) {
       answer_request();
@@ -189,6 +190,7 @@ class CrashRun {
 TEST(LogCrashTest, RecoversPrefixWithEveryDurableRecordAtEveryStep) {
   LogWriterStatistics totals;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    ASSERT_EQ(CrashRun({.seed = seed, .reserves_space = false}).run_steps(), "") << "seed " << seed;
     CrashRun run({.seed = seed});
     ASSERT_EQ(run.run_steps(), "") << "seed " << seed;
     totals.batch_count += run.get_statistics().batch_count;
@@ -201,9 +203,15 @@ TEST(LogCrashTest, RecoversPrefixWithEveryDurableRecordAtEveryStep) {
 }
 
 TEST(LogCrashTest, RecoversWithCheckpointsOfSeveralWrites) {
-  CrashRun run({.seed = 1, .key_count = 300, .max_value_size = 4000, .step_count = 1200});
-  ASSERT_EQ(run.run_steps(), "");
-  EXPECT_GT(run.get_statistics().checkpoint_count, 5U);
+  for (const bool reserves_space : {false, true}) {
+    CrashRun run({.seed = 1,
+                  .reserves_space = reserves_space,
+                  .key_count = 300,
+                  .max_value_size = 4000,
+                  .step_count = 1200});
+    ASSERT_EQ(run.run_steps(), "");
+    EXPECT_GT(run.get_statistics().checkpoint_count, 5U);
+  }
 }
 
 class LogPlantedFaultTest : public testing::TestWithParam<DeviceFault> {};
