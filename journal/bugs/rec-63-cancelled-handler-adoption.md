@@ -1,13 +1,18 @@
-# REC-63: a cancelled adoption refuses the handler's release
+# REC-63: a cancelled adoption refused the handler's release
 
 Simulator seed 1282 reported it, after an unrelated change had shifted its schedule. A handler cancels `adopt_lock` after the keeper has logged the
-adoption. That leaves an orphan whose predecessor is unrecovered, which is also the state after a handler has received the lock and given it up. The keeper
-must refuse the release in the second case, since the next handler may need the lock, and so it refuses both.
+adoption. That left an orphan whose predecessor is unrecovered, which is also the state after a handler has received the lock and given it up. The keeper
+must refuse the release in the second case, since the next handler may need the lock, and so it refused both.
 
-The refusal changes nothing, and the lock ends by a purge. It is not fixed. The two candidates can each lose a lock if they are wrong:
+**Invariant:** an adoption whose grant was never delivered does not change what `release_retained_lock` does to the lock.
 
-- Mark an adoption that was never delivered, and let the release erase it. A second handler's cancel would then unprotect what a failed first handler had adopted.
-- Restore the lock's earlier state. The retained lock must then still cover it at its master.
+The adoption stores that effect in the lock's state (`ReleaseEffect`: ends the lock, keeps it as an orphan, or is refused). The adopter, which alone knows
+whether it delivered the grant, gives the lock up with `abandon` in place of `orphan`. Only `abandon` keeps the stored effect. It takes two unused bits of the stored state, so existing logs open unchanged.
 
-The simulator accepts the refusal after a handler's cancelled adoption on that name, until the outcome has propagated. That includes a cancel before the commit, which the model cannot tell apart.
-`CancelAfterCommitOfAdoptionLeavesOneOrphan` asserts the refusal.
+Rejected:
+
+- Mark an undelivered adoption, and let the release erase the lock. A second handler's cancel would then unprotect what a failed first handler had adopted. The stored effect is `refused` there.
+- Restore the lock's earlier state. The retained lock must then still cover it at its master, which has already converted it.
+- Accept the refusal in the simulator after any cancelled adoption. That was in place for a day. It was wider than the bug, and is reverted.
+
+`retained_adoption_test.cpp` has both cases.

@@ -529,10 +529,8 @@ Status OperationExecutor::close_queue() {
 }
 
 Status OperationExecutor::set_label() {
-  INTERLOCK_RETURN_IF_ERROR(engine_.set_label(get_transaction(), payload_));
-  return operation_.has_flag(kAcknowledgeFlag) && engine_.has_stored_group(get_transaction())
-             ? engine_.await_lock_log(get_target())
-             : acknowledge_release();
+  return engine_.set_label(get_transaction(), payload_,
+                           operation_.has_flag(kAcknowledgeFlag) ? get_target() : EventTarget{});
 }
 
 Status OperationExecutor::query_locks() {

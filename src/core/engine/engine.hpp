@@ -69,7 +69,9 @@ class Engine {
   Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
   // Ends with the event `admitted`, unless the node stops first.
   Status request_admission(TransactionHandle transaction, EventTarget target);
-  Status set_label(TransactionHandle transaction, std::string_view label);
+  // A `target` gets the event `released` once the log has the label of the transaction's persistent
+  // locks, or with RetryCause::limit if the log is full.
+  Status set_label(TransactionHandle transaction, std::string_view label, EventTarget target = {});
   Status set_victim_cost(TransactionHandle transaction, std::uint32_t cost);
   Status end_transaction(TransactionHandle transaction, const ReleaseOptions& options,
                          EventTarget target);
@@ -81,10 +83,6 @@ class Engine {
   // The transaction's adoptions then take only locks of the prepared transaction `global_id`, and
   // its persistent locks end in one record of the log.
   Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
-  // Whether it has had a persistent lock, so that the lock log gets its label.
-  bool has_stored_group(TransactionHandle transaction) const;
-  // Ends with the event `released` once this node's changes of persistent locks are durable.
-  Status await_lock_log(EventTarget target);
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
   void prefetch_records(TransactionHandle transaction, std::string_view name) const;
   Result<LockId> request_lock(const LockRequest& request);

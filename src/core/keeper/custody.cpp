@@ -29,6 +29,24 @@ bool CustodyTable::is_unrepaired(MemberId member) const {
          });
 }
 
+// An adopter that has failed may or may not have received its grant. And the successor of a failed
+// handler may need a lock that this one has adopted. An adoption that was never delivered changes
+// neither.
+ReleaseEffect CustodyTable::get_release_effect(PoolIndex lock, MemberId departed) const {
+  const StoredLockState state = store_.get_lock(lock).state;
+  if (state.holder == departed && !state.is_orphan) {
+    if (is_prepared(lock)) {
+      return ReleaseEffect::keeps_orphan;  // A prepared transaction ends only as a whole.
+    }
+    return state.is_unconfirmed || is_unrepaired(state.predecessor) ? ReleaseEffect::refused
+                                                                    : ReleaseEffect::ends_lock;
+  }
+  if (state.predecessor == departed && is_unrepaired(departed)) {
+    return state.is_orphan ? state.release_effect : ReleaseEffect::refused;
+  }
+  return ReleaseEffect::keeps_orphan;
+}
+
 LockDetails CustodyTable::describe_lock(PoolIndex lock) const {
   const StoredLock stored = store_.get_lock(lock);
   const StoredGroup group = store_.get_group(stored.group);

@@ -56,6 +56,8 @@ class CustodyTable {
   bool is_kept_by_departure(PoolIndex lock) const;
   // Whether a recovery handler may still run for `member`.
   bool is_unrepaired(MemberId member) const;
+  // Of the release of the retained locks of `departed`, on a lock that no member holds.
+  ReleaseEffect get_release_effect(PoolIndex lock, MemberId departed) const;
   LockDetails describe_lock(PoolIndex lock) const;
 
   // Returns null if there is none.

@@ -4,6 +4,10 @@
 namespace interlock {
 namespace {
 
+bool leaves_orphan(const LockChange& change) {
+  return change.type == LockChangeType::orphan || change.type == LockChangeType::abandon;
+}
+
 class ChangeApplier {
  public:
   ChangeApplier(KeeperTables& tables, MemberId sender, const LockChangeRequest& request)
@@ -55,6 +59,10 @@ class ChangeApplier {
       const PoolIndex group = store_.find_prepared_group(request_.group->global_id);
       return group != 0 && store_.get_group(group).id == request_.group->id;
     }
+    if (request_.group && request_.changes.empty()) {
+      const PoolIndex group = store_.find_group(request_.group->id);
+      return group == 0 || store_.get_group(group).label == request_.group->label;
+    }
     return std::ranges::all_of(request_.changes, [this](const LockChange& change) {
       return (change.type != LockChangeType::raise && change.type != LockChangeType::adopt) ||
              find_held_lock(change.id) != 0;
@@ -94,9 +102,15 @@ class ChangeApplier {
         store_.get_lock_count(group) + lock_count > kMaxPreparedLockCount) {
       return KeeperOutcome::log_full;
     }
-    const Status status = store_.check_capacity(
-        lock_count, group == 0 ? 1 : 0,
-        text_size + request_.group->label.size() + request_.group->global_id.size());
+    if (group == 0 && request_.changes.empty()) {
+      return KeeperOutcome::ok;  // The label of a group without locks is not stored.
+    }
+    const std::size_t label_size = request_.group->label.size();
+    const std::size_t stored_label_size = group != 0 ? store_.get_group(group).label.size() : 0;
+    const Status status =
+        store_.check_capacity(lock_count, group == 0 ? 1 : 0,
+                              text_size + label_size - std::min(label_size, stored_label_size) +
+                                  request_.group->global_id.size());
     if (status.is_ok()) {
       return KeeperOutcome::ok;
     }
@@ -147,7 +161,10 @@ class ChangeApplier {
     } else {
       tables_.custody.erase_claim(change.id);
       state.is_unconfirmed = false;
-      state.is_orphan = change.type == LockChangeType::orphan;
+      state.is_orphan = leaves_orphan(change);
+      if (change.type != LockChangeType::abandon) {
+        state.release_effect = ReleaseEffect::refused;
+      }
     }
     if (change.type == LockChangeType::release) {
       return store_.erase_lock(lock);
@@ -162,15 +179,18 @@ class ChangeApplier {
   void adopt_lock(const LockChange& change) {
     const PoolIndex lock = store_.find_lock(change.id);
     effects_.end_guard(tables_, lock, can_write_value(change.mode));
-    store_.set_state(lock, {.holder = sender_,
-                            .predecessor = tables_.custody.find_claim(change.id)->predecessor,
-                            .mode = change.mode,
-                            .is_unconfirmed = true});
+    const MemberId predecessor = tables_.custody.find_claim(change.id)->predecessor;
+    store_.set_state(lock,
+                     {.holder = sender_,
+                      .predecessor = predecessor,
+                      .mode = change.mode,
+                      .is_unconfirmed = true,
+                      .release_effect = tables_.custody.get_release_effect(lock, predecessor)});
   }
 
   // Also for a repeated request, since the reply lets the sender release its lock.
   void record_orphan(const LockChange& change) {
-    const PoolIndex lock = change.type == LockChangeType::orphan ? store_.find_lock(change.id) : 0;
+    const PoolIndex lock = leaves_orphan(change) ? store_.find_lock(change.id) : 0;
     if (lock == 0) {
       return;
     }

@@ -173,8 +173,6 @@ class QueryAnswerer {
     return KeeperOutcome::ok;
   }
 
-  // An adopter that has failed may or may not have received its grant. And the successor of a
-  // failed handler may need a lock that this one has adopted.
   KeeperOutcome release_retained_locks() {
     std::vector<PoolIndex> locks;
     for (const Mode mode : kAllModes) {
@@ -188,23 +186,19 @@ class QueryAnswerer {
       if (custody_.is_held(state)) {
         continue;
       }
-      const bool is_released = state.holder == query_.departed && !state.is_orphan;
-      if (is_released && custody_.is_prepared(lock)) {
-        reply_.covers_orphan = true;  // A prepared transaction ends only as a whole.
-        continue;
-      }
-      if ((is_released && state.is_unconfirmed) ||
-          ((is_released || state.predecessor == query_.departed) &&
-           custody_.is_unrepaired(state.predecessor))) {
+      const ReleaseEffect effect = custody_.get_release_effect(lock, query_.departed);
+      if (effect == ReleaseEffect::refused) {
         return KeeperOutcome::conflict;
       }
-      if (is_released && is_claimed(lock)) {
+      if (effect == ReleaseEffect::keeps_orphan) {
+        reply_.covers_orphan |= custody_.is_held_by_departure(state)
+                                    ? state.holder == query_.departed
+                                    : !custody_.has_flag(lock, kHasGuard);
+      } else if (is_claimed(lock) ||
+                 (state.is_orphan && custody_.has_flag(lock, kHasPendingGuard))) {
         return KeeperOutcome::undecided;
-      }
-      if (is_released) {
+      } else {
         released_locks.push_back(lock);
-      } else if (!custody_.is_held_by_departure(state) && !custody_.has_flag(lock, kHasGuard)) {
-        reply_.covers_orphan = true;
       }
     }
     for (const PoolIndex lock : released_locks) {

@@ -7,6 +7,14 @@ namespace {
 
 // A record is a sequence of operations, each after its code. These structs and those that they
 // contain are a stored format.
+struct EncodedLockState {
+  MemberId holder;
+  MemberId predecessor;
+  Mode mode;
+  bool is_orphan;
+  std::uint8_t adoption_bits;  // Bit 0 is is_unconfirmed, and the others are release_effect.
+  MemberId overlapping_member;
+};
 struct PutGroupOperation {
   static constexpr std::uint8_t kCode = 1;
   StoredGroup group;
@@ -24,14 +32,14 @@ struct SelectGroupOperation {
 struct PutLockOperation {
   static constexpr std::uint8_t kCode = 4;
   StoredId lock;
-  StoredLockState state;
+  EncodedLockState state;
   std::string_view name;
 };
 // The next three ignore an unknown lock, which has ended before the checkpoint reached it.
 struct SetStateOperation {
   static constexpr std::uint8_t kCode = 5;
   StoredId lock;
-  StoredLockState state;
+  EncodedLockState state;
 };
 struct SetGroupOperation {
   static constexpr std::uint8_t kCode = 6;
@@ -60,6 +68,31 @@ Operation read_operation(Decoder& decoder) {
   Operation operation;
   decoder.read(operation);
   return operation;
+}
+
+EncodedLockState encode_state(const StoredLockState& state) {
+  const int adoption_bits =
+      (static_cast<int>(state.release_effect) << 1) | (state.is_unconfirmed ? 1 : 0);
+  return {state.holder,
+          state.predecessor,
+          state.mode,
+          state.is_orphan,
+          static_cast<std::uint8_t>(adoption_bits),
+          state.overlapping_member};
+}
+
+StoredLockState decode_state(const EncodedLockState& state) {
+  const int release_effect = state.adoption_bits >> 1;
+  if (release_effect > static_cast<int>(ReleaseEffect::keeps_orphan)) {
+    throw ProtocolError("a lock's state has an unknown release effect");
+  }
+  return {state.holder,
+          state.predecessor,
+          state.mode,
+          state.is_orphan,
+          (state.adoption_bits & 1) != 0,
+          state.overlapping_member,
+          static_cast<ReleaseEffect>(release_effect)};
 }
 
 std::uint64_t compute_stored_size(std::uint64_t lock_count, std::uint64_t group_count,
@@ -97,7 +130,7 @@ void LockStore::RecordEncoder::select_group(StoredId group) {
 
 void LockStore::RecordEncoder::add_lock(const StoredLock& lock, StoredId group) {
   select_group(group);
-  add_operation(PutLockOperation{lock.id, lock.state, lock.name});
+  add_operation(PutLockOperation{lock.id, encode_state(lock.state), lock.name});
 }
 
 void LockStore::RecordEncoder::clear() {
@@ -188,7 +221,7 @@ PoolIndex LockStore::create_lock(const StoredLock& lock) {
 }
 
 void LockStore::set_state(PoolIndex lock, const StoredLockState& state) {
-  unit_.add_operation(SetStateOperation{get_lock(lock).id, state});
+  unit_.add_operation(SetStateOperation{get_lock(lock).id, encode_state(state)});
   assign_state(lock, state);
 }
 
@@ -310,13 +343,13 @@ void LockStore::replay_record(std::string_view record) {
         if (const PoolIndex lock = find_lock(id); lock != 0) {
           remove_lock(lock);
         }
-        insert_lock({id, name, get_selected_group(), state});
+        insert_lock({id, name, get_selected_group(), decode_state(state)});
         break;
       }
       case SetStateOperation::kCode: {
         const auto [id, state] = read_operation<SetStateOperation>(decoder);
         if (const PoolIndex lock = find_lock(id); lock != 0) {
-          assign_state(lock, state);
+          assign_state(lock, decode_state(state));
         }
         break;
       }

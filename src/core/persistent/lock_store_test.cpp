@@ -138,7 +138,8 @@ class StoreModel {
             static_cast<Mode>(random_() % 6),
             random_() % 2 == 0,
             random_() % 2 == 0,
-            make_member_id(random_() % 8, 3)};
+            make_member_id(random_() % 8, 3),
+            static_cast<ReleaseEffect>(++state_count_ % 3)};
   }
 
   StoredGroup get_group(std::uint64_t number) const {
@@ -164,6 +165,7 @@ class StoreModel {
 
   LockStore& store_;
   std::mt19937_64 random_;
+  int state_count_ = 0;
   std::map<std::uint64_t, Lock> locks_;
   std::map<std::uint64_t, Group> groups_;
 };

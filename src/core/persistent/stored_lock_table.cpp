@@ -51,7 +51,8 @@ StoredLock StoredLockTable::get_lock(PoolIndex lock) const {
           record.name.get_view(),
           record.group,
           {record.holder, record.predecessor, static_cast<Mode>(record.mode), record.is_orphan != 0,
-           record.is_unconfirmed != 0, record.overlapping_member}};
+           record.is_unconfirmed != 0, record.overlapping_member,
+           static_cast<ReleaseEffect>(record.release_effect)}};
 }
 
 StoredGroup StoredLockTable::get_group(PoolIndex group) const {
@@ -255,6 +256,7 @@ void StoredLockTable::store_state(PoolIndex lock, const StoredLockState& state) 
   record.mode = static_cast<std::uint64_t>(state.mode);
   record.is_orphan = state.is_orphan ? 1 : 0;
   record.is_unconfirmed = state.is_unconfirmed ? 1 : 0;
+  record.release_effect = static_cast<std::uint64_t>(state.release_effect);
 }
 
 void StoredLockTable::assign_text(WideStoredName& text, std::string_view bytes) {

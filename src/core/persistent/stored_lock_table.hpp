@@ -17,6 +17,10 @@ struct StoredGroup {
   std::string_view global_id;  // Empty unless it is prepared. No two groups have the same.
 };
 
+// What the release of a predecessor's retained locks would have done to a lock, had no recovery
+// handler adopted it.
+enum class ReleaseEffect : std::uint8_t { refused, ends_lock, keeps_orphan };
+
 struct StoredLockState {
   MemberId holder = MemberId::none;  // Of an orphan, the last one.
   // The failed member from which a recovery handler has adopted it, if any.
@@ -26,6 +30,8 @@ struct StoredLockState {
   bool is_unconfirmed = false;  // It is an adoption that the application may not have received.
   // The last member whose recovery handler has adopted a conflicting lock beside it, if any.
   MemberId overlapping_member = MemberId::none;
+  // It applies to an orphan, which then results from an adoption that was never delivered.
+  ReleaseEffect release_effect = ReleaseEffect::refused;
 
   bool operator==(const StoredLockState&) const = default;
 };
@@ -104,6 +110,7 @@ class StoredLockTable {
     std::uint64_t mode : 3;
     std::uint64_t is_orphan : 1;
     std::uint64_t is_unconfirmed : 1;
+    std::uint64_t release_effect : 2;
     MemberId origin;
     MemberId holder;
     MemberId predecessor;

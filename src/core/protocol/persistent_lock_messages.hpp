@@ -16,6 +16,7 @@ enum class LockChangeType : std::uint8_t {
   lower,     // The sender holds only `mode`.
   release,   // The lock ends.
   orphan,    // The sender gives the lock up, and keeps `lock` at its master until the reply.
+  abandon,   // The same for an adoption that was never delivered.
   adopt,     // The master has granted `mode` to `lock`, which has the claim.
   withdraw,  // The claim of `lock` ends.
   confirm,   // The application has received the adoption.
@@ -116,6 +117,10 @@ constexpr StatusCode get_status_code(KeeperOutcome outcome) {
     default:
       return StatusCode::retryable;
   }
+}
+
+constexpr RetryCause get_retry_cause(KeeperOutcome outcome) {
+  return outcome == KeeperOutcome::log_full ? RetryCause::limit : RetryCause::none;
 }
 
 }  // namespace interlock

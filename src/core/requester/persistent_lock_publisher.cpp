@@ -103,13 +103,13 @@ void PersistentLockPublisher::erase_publication(PoolIndex lock) {
   }
 }
 
-void PersistentLockPublisher::publish_end(PoolIndex lock, bool is_orphan,
+void PersistentLockPublisher::publish_end(PoolIndex lock, LockChangeType type,
                                           ReplyHandler handle_reply) {
   const Publication publication = get_publication(lock);
   publications_.set_publication(lock,
                                 {publication.id, publication.mode, PublicationRole::former_holder});
   const MasterBinding& binding = table_[lock].binding;
-  send_change({is_orphan ? LockChangeType::orphan : LockChangeType::release,
+  send_change({type,
                publication.id,
                publication.mode,
                {},
@@ -118,10 +118,9 @@ void PersistentLockPublisher::publish_end(PoolIndex lock, bool is_orphan,
               std::move(handle_reply));
 }
 
-void PersistentLockPublisher::publish_label(PoolIndex transaction) {
-  if (table_.get_transactions()[transaction].group_number != 0) {
-    link_.send_request(LockChangeRequest{.group = describe_group(transaction)}, {});
-  }
+void PersistentLockPublisher::publish_label(PoolIndex transaction, ReplyHandler handle_reply) {
+  link_.send_request(LockChangeRequest{.group = describe_group(transaction)},
+                     std::move(handle_reply));
 }
 
 void PersistentLockPublisher::send_change(LockChange change, ReplyHandler handle_reply) {

@@ -57,9 +57,10 @@ class PersistentLockPublisher {
   // For a released lock. `handle_reply` runs once no failure can undo the release.
   void remove_lock(PoolIndex lock, ReplyHandler handle_reply);
   // Needs a holder, which becomes a former one. `handle_reply` runs once the log no longer needs
-  // `lock`.
-  void publish_end(PoolIndex lock, bool is_orphan, ReplyHandler handle_reply);
-  void publish_label(PoolIndex transaction);
+  // `lock`. `type` is `release`, `orphan` or `abandon`.
+  void publish_end(PoolIndex lock, LockChangeType type, ReplyHandler handle_reply);
+  // Needs a transaction with a group.
+  void publish_label(PoolIndex transaction, ReplyHandler handle_reply);
   // `locks` must be persistent, and above NL.
   void publish_prepare(PoolIndex transaction, std::span<const PoolIndex> locks,
                        ReplyHandler handle_reply);

@@ -64,19 +64,6 @@ PoolIndex Requester::create_unsent_adoption(LockRequest request) {
   return lock;
 }
 
-Status Requester::await_lock_log(EventTarget target) {
-  const PoolIndex record =
-      acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
-  if (KeeperLink& link = link_.get_publisher().get_keeper_link(); link.has_pending_change()) {
-    link.send_request(LockChangeRequest(), [this, record](const KeeperReply& /*reply*/) {
-      acknowledgements_.finish_part(record);
-    });
-  } else {
-    acknowledgements_.finish_part(record);
-  }
-  return {};
-}
-
 [[gnu::noinline]] void Requester::revoke_conflicting_reservations(const HashedName& name,
                                                                   Mode mode) {
   visit_modes(get_conflict_mask(mode), [&](Mode conflicting_mode) {

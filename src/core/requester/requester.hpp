@@ -65,7 +65,6 @@ class Requester {
     return acknowledgements_.has_awaited_record() ||
            link_.get_publisher().get_keeper_link().has_pending_change();
   }
-  Status await_lock_log(EventTarget target);
   void trim_memory(TrimBudget& budget);
 
   TransactionOperations& get_transactions() { return transactions_; }

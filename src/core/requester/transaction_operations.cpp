@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sparse_scan.hpp"
+#include "base/status_macros.hpp"
 #include "requester/errors.hpp"
 
 namespace interlock {
@@ -28,14 +29,26 @@ Result<StartedTransaction> TransactionOperations::begin_transaction(
   return StartedTransaction{transactions_.get_handle(index), transactions_[index].id};
 }
 
-Status TransactionOperations::set_label(TransactionHandle handle, std::string_view label) {
+Status TransactionOperations::set_label(TransactionHandle handle, std::string_view label,
+                                        EventTarget target) {
   const PoolIndex transaction = transactions_.find_transaction(handle);
-  Status status = transaction == 0 ? make_unknown_transaction_error() : validate_label(label);
-  if (status.is_ok() && transactions_[transaction].label != label) {
-    transactions_[transaction].label = label;
-    completer_.get_publisher().publish_label(transaction);
+  INTERLOCK_RETURN_IF_ERROR(transaction == 0 ? make_unknown_transaction_error()
+                                             : validate_label(label));
+  transactions_[transaction].label = label;
+  const PoolIndex record =
+      acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
+  if (transactions_[transaction].group_number == 0) {
+    acknowledgements_.finish_part(record);
+    return {};
   }
-  return status;
+  completer_.get_publisher().publish_label(transaction, [this, record](const KeeperReply& reply) {
+    if (reply.outcome != KeeperOutcome::ok) {
+      acknowledgements_.fail_record(record, get_status_code(reply.outcome),
+                                    get_retry_cause(reply.outcome));
+    }
+    acknowledgements_.finish_part(record);
+  });
+  return {};
 }
 
 Status TransactionOperations::set_victim_cost(TransactionHandle handle, std::uint32_t cost) {

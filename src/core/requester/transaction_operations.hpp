@@ -23,7 +23,7 @@ class TransactionOperations {
   std::uint64_t reserve_sequences(std::uint64_t count) {
     return transactions_.reserve_sequences(count);
   }
-  Status set_label(TransactionHandle handle, std::string_view label);
+  Status set_label(TransactionHandle handle, std::string_view label, EventTarget target);
   Status set_victim_cost(TransactionHandle handle, std::uint32_t cost);
   Status set_notice_target(TransactionHandle handle, EventTarget target);
   Status prepare_end(TransactionHandle handle);

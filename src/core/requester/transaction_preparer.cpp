@@ -111,9 +111,7 @@ void TransactionPreparer::publish_locks(TransactionHandle handle) {
   }
   requester_.get_link().get_publisher().publish_prepare(
       transaction, locks, [this, handle](const KeeperReply& reply) {
-        finish_preparation(
-            handle, get_status_code(reply.outcome),
-            reply.outcome == KeeperOutcome::log_full ? RetryCause::limit : RetryCause::none);
+        finish_preparation(handle, get_status_code(reply.outcome), get_retry_cause(reply.outcome));
       });
 }
 

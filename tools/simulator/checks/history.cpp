@@ -239,8 +239,6 @@ void History::record_failure(Lock& lock, StatusCode status, RetryCause cause) {
   }
   if (status == StatusCode::conflict) {
     orphans_.check_conflict(lock, request);
-  } else if (status == StatusCode::cancelled && request.kind == RequestKind::adoption) {
-    orphans_.record_abandonment(lock);  // The known issue REC-63.
   }
   notify_checkers(&Checker::handle_failure, lock, request, status);
   end_request(lock);

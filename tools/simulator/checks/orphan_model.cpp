@@ -149,12 +149,6 @@ void OrphanModel::check_conflict(const Lock& lock, const Request& request) const
   }
 }
 
-void OrphanModel::record_abandonment(const Lock& lock) {
-  for (Adoption& adoption : unsettled_adoptions_) {
-    adoption.is_abandoned |= adoption.lock == &lock && adoption.is_by_handler;
-  }
-}
-
 void OrphanModel::check_refused_release(const Resource& resource) const {
   const bool was_interrupted = std::ranges::any_of(unsettled_adoptions_, [&](const auto& entry) {
     return entry.lock->resource == &resource &&
@@ -175,7 +169,9 @@ void OrphanModel::record_release(const Lock& lock) {
 }
 
 void OrphanModel::record_orphaning(const Lock& lock) {
-  record_abandonment(lock);
+  for (Adoption& adoption : unsettled_adoptions_) {
+    adoption.is_abandoned |= adoption.lock == &lock && adoption.is_by_handler;
+  }
   if (PersistentHold* const hold = find_hold(lock)) {
     hold->is_orphaned = true;
     hold->change_time = model_.now.time;

@@ -39,8 +39,6 @@ class OrphanModel {
   void record_adoption(Lock& lock, const Request& request, TransactionNumber transaction);
   void record_grant(Lock& lock, const Request& request);
   void check_conflict(const Lock& lock, const Request& request) const;
-  // If `lock` is a handler's adoption, it may have left an orphan.
-  void record_abandonment(const Lock& lock);
   void check_refused_release(const Resource& resource) const;
   void record_release(const Lock& lock);
   void record_orphaning(const Lock& lock);

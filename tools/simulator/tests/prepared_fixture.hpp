@@ -66,6 +66,11 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
       return engine.prepare_transaction(transaction, global_id, target);
     });
   }
+  const Outcome& set_label(NodeId node, TransactionHandle transaction, std::string_view label) {
+    return start_call(node, [&](Engine& engine, EventTarget target) {
+      return engine.set_label(transaction, label, target);
+    });
+  }
   const Outcome& end_transaction(NodeId node, TransactionHandle transaction, bool orphan) {
     return start_call(node, [&](Engine& engine, EventTarget target) {
       return engine.end_transaction(transaction, {.acknowledge = true, .orphan = orphan}, target);

@@ -259,5 +259,30 @@ TEST_F(FullLogTest, RefusesNewLocksUntilOthersEnd) {
             StatusCode::ok);
 }
 
+// REC-60
+TEST_F(FullLogTest, RefusesLongerLabelAndStoresShorterOne) {
+  const TransactionHandle transaction = cluster_.begin_transaction(1, {.label = "initial"});
+  const auto request_lock = [&](const std::string& name) {
+    return cluster_.wait_for_status(
+        cluster_.request_lock(1, transaction, {name}, {.persistent = true}));
+  };
+  int count = 0;
+  for (const int name_size : {250, 4}) {
+    while (request_lock(fmt::format("{:0{}}", ++count, name_size)) == StatusCode::ok) {
+      ASSERT_LT(count, 1000);
+    }
+  }
+  const auto& refusal = cluster_.set_label(1, transaction, std::string(kMaxLabelSize, 'x'));
+  EXPECT_EQ(cluster_.wait_for_status(refusal), StatusCode::retryable);
+  EXPECT_EQ(refusal.retry_cause, RetryCause::limit);
+  EXPECT_EQ(cluster_.wait_for_status(cluster_.set_label(1, transaction, "new")), StatusCode::ok);
+
+  cluster_.cut_power(0b011, random_);
+  wait_until_converged();
+  const std::vector<LockDetails> orphans = cluster_.query_locks(2, LockQueryType::list_orphans);
+  ASSERT_FALSE(orphans.empty());
+  EXPECT_EQ(orphans.front().label, "new");
+}
+
 }  // namespace
 }  // namespace interlock::simulator

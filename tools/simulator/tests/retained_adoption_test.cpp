@@ -7,6 +7,15 @@ namespace {
 
 class RetainedAdoptionTest : public TakeoverTest {
  protected:
+  void cancel_adoption_after_commit(NodeId node, ClientTransaction* transaction = nullptr) {
+    ClientLock& lock = *client_.request_lock(node, transaction, kName, Mode::CW, {}, true);
+    const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
+    cluster_.wait_until([&] { return cluster_.get_log_area().get_step_count() != step_count; });
+    ASSERT_TRUE(lock.is_pending());
+    client_.cancel_request(lock);
+    cluster_.run_for(20ms);
+  }
+
   static constexpr std::string_view kName = "@1/table";
 
   ClientTransaction& prepare_transaction(NodeId node, Mode mode, std::string_view name = kName) {
@@ -247,22 +256,42 @@ TEST_F(RetainedAdoptionTest, RefusesReleaseOfUnannouncedAdoption) {
   EXPECT_TRUE(list_orphans().empty());
 }
 
-// The refusal is the known issue REC-63. It must change nothing.
+// REC-63
+TEST_F(RetainedAdoptionTest, ReleaseEndsLockWhoseAdoptionWasCancelledAfterCommit) {
+  prepare_transaction(3, Mode::CW);
+  const MemberId owner = crash_node();
+  cluster_.run_for(1s);
+  cancel_adoption_after_commit(0);
+  const std::optional<StatusCode>& outcome = client_.release_retained_lock(0, owner, kName);
+  cluster_.wait_until([&] { return outcome.has_value(); });
+  EXPECT_EQ(outcome, StatusCode::ok);
+  recover_member(owner);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
 TEST_F(RetainedAdoptionTest, CancelAfterCommitOfAdoptionLeavesOneOrphan) {
   const TransactionId prepared = prepare_transaction(3, Mode::CW).started.id;
   const MemberId owner = crash_node();
   cluster_.run_for(1s);
-  ClientLock& lock = *client_.request_lock(0, nullptr, kName, Mode::CW, {}, true);
-  const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
-  cluster_.wait_until([&] { return cluster_.get_log_area().get_step_count() != step_count; });
-  ASSERT_TRUE(lock.is_pending());
-  client_.cancel_request(lock);
-  cluster_.run_for(20ms);
-  const std::optional<StatusCode>& outcome = client_.release_retained_lock(0, owner, kName);
-  cluster_.wait_until([&] { return outcome.has_value(); });
-  EXPECT_EQ(outcome, StatusCode::conflict);  // REC-63: it should be `ok`.
+  cancel_adoption_after_commit(0);
   recover_member(owner);
   EXPECT_EQ(list_orphans(), std::vector{prepared});
+}
+
+TEST_F(RetainedAdoptionTest, CancelledAdoptionKeepsLockThatEarlierHandlerReceived) {
+  const ClientTransaction& prepared = prepare_transaction(3, Mode::CW);
+  const MemberId owner = crash_node();
+  adopt_lock(Mode::CW);
+  cluster_.run_for(100ms);
+  const MemberId recoverer = cluster_.get_member(0);
+  injector_.crash_node(0, true);
+  cluster_.run_for(1s);
+  cancel_adoption_after_commit(1, client_.begin_transaction(1, &prepared));
+  EXPECT_EQ(release_retained_lock(owner), StatusCode::conflict);
+  client_.complete_recovery(1, recoverer);
+  client_.complete_recovery(1, owner);
+  cluster_.wait_until_stable();
+  EXPECT_EQ(list_orphans().size(), 1);
 }
 
 TEST_F(RetainedAdoptionTest, RefusesReleaseOfLockThatFailedRecovererAdopted) {
