@@ -257,21 +257,26 @@ def test_san_keeps_prepared_locks_and_its_log_waits_for_the_keepers_agent(tmp_pa
         prepare_orphan(cluster.connect(last_id), "first")
         assert get_error_code(cluster.connect(last_id).run_command("DISK.READ", 0, 1))
 
-        def read_log_header():
+        def read_log_prefix():
             with open(tmp_path / "lun", "rb") as lun:
-                return os.pread(lun.fileno(), 4096, 1 << 20)
+                return os.pread(lun.fileno(), 1 << 20, 1 << 20)
 
-        header = read_log_header()
+        preparer = cluster.connect(last_id)
+        preparer.acquire_lock("second/row", "EX")
+        log_prefix = read_log_prefix()
         cluster.kill_voters(keeper_id)
         cluster.stop_node(keeper_id, signal.SIGKILL)
         wait_until(lambda: "exited with status 1" in str(cluster.get_status()["problems"]),
                    "the agent has failed")
+        preparer.send_command("TXN.PREPARE", "second")
         time.sleep(1)
-        assert read_log_header() == header, "a successor has written the log before the fence"
+        is_unchanged = read_log_prefix() == log_prefix
+        assert is_unchanged, "a successor has written the log before the fence"
         (cluster.directory / "may-fence").touch()
         cluster.wait_for_members([successor_id, last_id])
-        prepare_orphan(cluster.connect(last_id), "second")
-        assert read_log_header() != header
+        assert get_error_code(preparer.read_reply()) is None
+        run_checked(preparer, "TXN.END", "ORPHAN")
+        assert read_log_prefix() != log_prefix
         assert cluster.stop_node(successor_id) == 0
         cluster.wait_for_members([last_id])
         assert sorted(list_global_ids(cluster.connect(last_id))) == ["first", "second"]
