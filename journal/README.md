@@ -64,6 +64,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Refused I/O, and the steps of a leave](leave.md) | In force |
 | [Rebuild](rebuild.md) | In force |
 | [Takeover](takeover.md) | In force |
+| [Live handover](handover.md) | In force |
 | [Order across a takeover](takeover-order.md) | In force |
 | [The view lease](view-lease.md) | In force |
 | [When to demote and promote](demotion-policy.md) | In force |

@@ -12,3 +12,5 @@ an inference. `waits/promoted_node_masters_nothing.py` shows it with two drains.
 
 **No fix was attempted.** A later move would have to withdraw the resource's directory entry in the same rebuild. A mistake there gives one name two masters,
 whereas this bug costs a bounded amount of memory.
+
+**Fixed later** by the [live handover](../handover.md), which moves resources at any time.

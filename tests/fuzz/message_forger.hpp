@@ -7,6 +7,7 @@
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
 #include "protocol/blocking_probe_messages.hpp"
+#include "protocol/handover_messages.hpp"
 #include "protocol/lock_messages.hpp"
 #include "protocol/persistent_lock_messages.hpp"
 #include "protocol/query_messages.hpp"
@@ -32,18 +33,20 @@ class MessageForger {
       AcquireMessage, RestoreMessage, LocateMessage, UpdateMessage, ReleaseMessage, SplitMessage,
       GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
       RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
-      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, UnbindMessage,
-      DroppedMessage, PrepareReleaseMessage, ReleasePreparedMessage, WitnessRecordMessage,
-      WitnessAcknowledgementMessage, WitnessCompleteMessage, WitnessResetMessage,
-      RestoreDemandMessage, RestoreDemandDoneMessage, GuardDemandMessage, GuardDemandDoneMessage,
-      StallNoticeMessage, DepartedRecordMessage, DepartedRecordsCompleteMessage, RetainedLockQuery,
-      RetainedLockReport, RetainedLockConflict, LockChangeRequest, ClaimRequest, KeeperQuery,
-      KeeperReply, BarrierRequest, BarrierReply, ResourceQuery, OwnerQuery, LockQueryReport,
-      BlockingProbe, BlockingProbeReply, ConversionAlert, deadlock::RoundRequest,
-      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
-      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
-      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
-      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
+      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, PredecessorMessage,
+      LookupMessage, LookupReply, SuspendMessage, SuspendReply, ResumeMessage, TransferMessage,
+      RebindMessage, DroppedMessage, PrepareReleaseMessage, ReleasePreparedMessage,
+      WitnessRecordMessage, WitnessAcknowledgementMessage, WitnessCompleteMessage,
+      WitnessResetMessage, RestoreDemandMessage, RestoreDemandDoneMessage, GuardDemandMessage,
+      GuardDemandDoneMessage, StallNoticeMessage, DepartedRecordMessage,
+      DepartedRecordsCompleteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
+      LockChangeRequest, ClaimRequest, KeeperQuery, KeeperReply, BarrierRequest, BarrierReply,
+      ResourceQuery, OwnerQuery, LockQueryReport, BlockingProbe, BlockingProbeReply,
+      ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
+      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
+      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
+      deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
+      deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
       deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 

@@ -94,14 +94,14 @@ VoterOptions make_voter_options(const ClusterOptions& options) {
 }
 
 void run_scenario(CheckedCluster& cluster, Random& random, std::uint64_t seed,
-                  Duration network_delay, bool is_extended) {
+                  Duration network_delay, bool is_extended, bool has_planned_changes) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
   Workload workload(cluster, client, random,
                     draw_workload_profile(random, cluster.get_node_count(), network_delay));
   RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
-  FaultSchedule schedule(cluster, injector, workload, random, is_extended);
+  FaultSchedule schedule(cluster, injector, workload, random, is_extended, has_planned_changes);
 
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
     if (node == 0 || random.draw_chance(92)) {
@@ -124,7 +124,9 @@ void run_scenario(CheckedCluster& cluster, Random& random, std::uint64_t seed,
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const bool is_extended = seed >= kFirstExtendedSeed && (seed < kFirstVoterSeed || seed % 4 == 0);
+  const bool has_planned_changes = seed >= kFirstHandoverSeed && seed < kFirstVoterSeed;
+  const bool is_extended = seed >= kFirstExtendedSeed && !has_planned_changes &&
+                           (seed < kFirstVoterSeed || seed % 4 == 0);
   ClusterOptions options = draw_cluster_options(random);
   if (is_extended) {
     randomize_timing(random, options);
@@ -142,7 +144,8 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   }
   SeedResult result;
   try {
-    run_scenario(cluster, random, seed, options.network.max_delay, is_extended);
+    run_scenario(cluster, random, seed, options.network.max_delay, is_extended,
+                 has_planned_changes);
   } catch (const std::exception& error) {
     result.failure = fmt::format("{} (at {:.6f} s)", error.what(),
                                  get_seconds(cluster.get_scheduler().get_time()));

@@ -13,6 +13,9 @@ namespace interlock::simulator {
 // The seeds from this one on also draw the timing settings and a join timeout, delay announcements
 // and kill recovery handlers, which use only public answers.
 inline constexpr std::uint64_t kFirstExtendedSeed = 1'000'000'000;
+// Those from this one on are not extended. Their faults are drains, leaves and joins, which another
+// fault interrupts at a message of the handover.
+inline constexpr std::uint64_t kFirstHandoverSeed = 2'000'000'000;
 // Those from this one on have three voters, which fail all the time. One in four is extended.
 inline constexpr std::uint64_t kFirstVoterSeed = 3'000'000'000;
 

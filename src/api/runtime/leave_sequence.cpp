@@ -8,6 +8,8 @@ namespace {
 // The release of a fast lock does not reach the engine, so the locks are counted periodically.
 constexpr Duration kLockCountInterval = std::chrono::milliseconds(5);
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+// A handover can stall on a recovery or a silent member. The members then take the rest over.
+constexpr Duration kHandoverStallTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -15,11 +17,16 @@ bool LeaveSequence::run_steps() {
   const MonotonicTime now = context_.now;
   if (phase_ == Phase::not_started) {
     context_.page.is_leaving = true;
+    context_.engine.begin_handover();
     begin_phase(Phase::ending_transactions, posix::read_boot_clock() + grace_period_);
     next_count_time_ = now;
   }
   if (phase_ == Phase::ending_transactions && now >= get_next_deadline()) {
     next_count_time_ = now + kLockCountInterval;
+    // A stopped client would answer no blocking notice for the rest of the handover.
+    if (is_handover_advancing()) {
+      phase_end_time_ = std::max(phase_end_time_, next_count_time_);
+    }
     if (now >= phase_end_time_ || !has_client_locks()) {
       context_.disk.suspend_new_operations();
       begin_phase(Phase::draining_disk, now + kDrainTimeout);
@@ -39,6 +46,11 @@ bool LeaveSequence::run_steps() {
     }
   }
   if (phase_ == Phase::awaiting_lease_expiry && now >= phase_end_time_) {
+    begin_phase(Phase::handing_over, kNever);
+  }
+  if (phase_ == Phase::handing_over && is_handover_advancing()) {
+    next_count_time_ = now + kLockCountInterval;
+  } else if (phase_ == Phase::handing_over) {
     begin_phase(Phase::departing, kNever);
     context_.engine.leave();
   }
@@ -55,6 +67,14 @@ bool LeaveSequence::has_client_locks() const {
   const Statistics statistics = context_.engine.get_statistics();
   return statistics.lock_count > statistics.orphan_count ||
          context_.engine.has_pending_acknowledgement();
+}
+
+bool LeaveSequence::is_handover_advancing() {
+  const std::optional<std::uint64_t> progress = context_.engine.get_handover_progress();
+  if (std::exchange(handover_progress_, progress) != progress) {
+    handover_progress_time_ = context_.now;
+  }
+  return progress && context_.now - handover_progress_time_ < kHandoverStallTimeout;
 }
 
 void LeaveSequence::stop_clients() {

@@ -20,14 +20,16 @@ class LeaveSequence {
  private:
   enum class Phase : std::uint8_t {
     not_started,
-    ending_transactions,    // New transactions are refused.
+    ending_transactions,    // New transactions are refused, and the handover runs.
     draining_disk,          // New disk operations do not start.
     awaiting_lease_expiry,  // The clients have stopped.
+    handing_over,
     departing,
   };
 
   void begin_phase(Phase phase, MonotonicTime end_time);
   bool has_client_locks() const;
+  bool is_handover_advancing();
   void stop_clients();
 
   Dispatcher& dispatcher_;
@@ -36,6 +38,8 @@ class LeaveSequence {
   Phase phase_ = Phase::not_started;
   MonotonicTime phase_end_time_ = kNever;
   MonotonicTime next_count_time_ = kNever;
+  std::optional<std::uint64_t> handover_progress_;
+  MonotonicTime handover_progress_time_;
 };
 
 }  // namespace interlock::detail

@@ -35,26 +35,31 @@ DirectoryAnswer Directory::look_up(const HashedName& name) const {
     return {Kind::mastered, get_node(entries_[index].master_id)};
   }
   const bool has_orphaned_entry = has_entry && may_have_orphaned_entries_;
-  if (shard.state == ShardState::registering ||
+  if (shard.state == ShardState::registering || shard.state == ShardState::orphaning ||
       (has_orphaned_entry && !is_registration_finished_)) {
     return {Kind::unknown};
   }
   if (!has_orphaned_entry) {
-    return {shard.state == ShardState::ready ? Kind::free : Kind::orphaned, 0, shard.coverage};
+    return {shard.state == ShardState::ready ? Kind::free : Kind::orphaned, 0, shard.coverage,
+            shard.predecessors};
   }
+  const Coverage coverage = get_coverage(entries_[index]);
   return {Kind::orphaned, 0,
-          shard.state == ShardState::ready ? get_coverage(entries_[index]) : Coverage()};
+          shard.state == ShardState::ready || coverage == shard.coverage ? coverage : Coverage(),
+          shard.predecessors};
 }
 
 Coverage Directory::get_coverage(const Entry& entry) const {
   const auto master = former_masters_.find(entry.master_id);
+  const ShardId shard = get_shard(HashedName(entry.name.get_view()));
   if (master == former_masters_.end() ||
-      std::ranges::binary_search(master->second.incomplete_shards,
-                                 get_shard(HashedName(entry.name.get_view())))) {
+      std::ranges::binary_search(master->second.incomplete_shards, shard)) {
     return {};
   }
   const Coverage coverage = master->second.coverage;
-  return entry.is_assigned ? coverage.copy_without_master() : coverage;
+  const bool is_unwitnessed =
+      entry.is_assigned || shard == get_home_shard(get_node(entry.master_id));
+  return is_unwitnessed ? coverage.copy_without_master() : coverage;
 }
 
 void Directory::record_master(const HashedName& name, NodeId master, bool is_assigned) {
@@ -76,7 +81,7 @@ void Directory::remove_master(const HashedName& name, NodeId master) {
 
 std::vector<ShardId> Directory::install_view(const View& previous_view,
                                              const WitnessedMasters& masters) {
-  if (context_.get_changed_masters(previous_view) != 0) {
+  if (context_.has_shard_change(previous_view)) {
     reassign_shards(previous_view, masters);
     visit_nodes(masters.nodes, [&](NodeId node) {
       former_masters_.emplace(
@@ -92,6 +97,7 @@ std::vector<ShardId> Directory::install_view(const View& previous_view,
   for (std::size_t id = 0; id < kShardCount; ++id) {
     if (shards_[id].state == ShardState::registering) {
       shards_[id].owned_since_epoch = context_.view.epoch;  // Voids an incomplete registration.
+      shards_[id].predecessors = 0;
       unregistered_shards.push_back(id);
     }
   }
@@ -100,28 +106,37 @@ std::vector<ShardId> Directory::install_view(const View& previous_view,
 
 void Directory::reassign_shards(const View& previous_view, const WitnessedMasters& masters) {
   const NodeId local_node = context_.get_local_node();
-  if ((context_.get_changed_masters(previous_view) & get_node_bit(local_node)) != 0) {
+  const NodeMask changed_masters = context_.get_changed_masters(previous_view);
+  if ((changed_masters & get_node_bit(local_node)) != 0) {
     shards_ = {};
     entries_.clear();
   }
   // A second master that ends before it has registered may have had locks of the witnessed one.
-  const bool is_only_loss = std::has_single_bit(context_.get_changed_masters(previous_view) &
-                                                previous_view.get_serving_nodes());
+  const bool is_only_loss =
+      std::has_single_bit(changed_masters & previous_view.get_serving_nodes());
+  const auto find_coverage = [&](NodeId master, ShardId shard) {
+    return is_only_loss && (masters.nodes & get_node_bit(master)) != 0 &&
+                   !std::ranges::binary_search(get_incomplete_shards(masters, master), shard)
+               ? make_coverage(previous_view, masters, master, shard)
+               : Coverage();
+  };
   const ShardMap previous_map = shard_map_;
-  shard_map_.assign_shards(context_.view.get_serving_nodes());
+  shard_map_.assign_shards(context_.view.get_directory_nodes());
   for (std::size_t id = 0; id < kShardCount; ++id) {
     Shard& shard = shards_[id];
     if (shard_map_.get_owner(id) != local_node) {
       shard.state = ShardState::foreign;
     } else if (shard.state == ShardState::foreign || shard.state == ShardState::registering) {
       const NodeId previous_owner = previous_map.get_owner(id);
-      const bool is_witnessed =
-          is_only_loss && (masters.nodes & get_node_bit(previous_owner)) != 0 &&
-          previous_map.find_successor(id, previous_owner) == local_node &&
-          !std::ranges::binary_search(get_incomplete_shards(masters, previous_owner), id);
-      shard = {
-          ShardState::registering, context_.view.epoch,
-          is_witnessed ? make_coverage(previous_view, masters, previous_owner, id) : Coverage()};
+      const bool is_witness = previous_map.find_successor(id, previous_owner) == local_node;
+      shard = {ShardState::registering, context_.view.epoch,
+               is_witness ? find_coverage(previous_owner, id) : Coverage()};
+    } else if (const NodeMask ended_nodes = shard.predecessors & changed_masters) {
+      shard.coverage = shard.state == ShardState::ready
+                           ? find_coverage(std::countr_zero(ended_nodes), id)
+                           : Coverage();
+      shard.state = ShardState::orphaning;
+      shard.predecessors &= ~ended_nodes;
     }
   }
 }
@@ -129,7 +144,7 @@ void Directory::reassign_shards(const View& previous_view, const WitnessedMaster
 void Directory::finish_registration() {
   is_registration_finished_ = true;
   for (Shard& shard : shards_) {
-    if (shard.state == ShardState::registering) {
+    if (shard.state == ShardState::registering || shard.state == ShardState::orphaning) {
       shard.state = ShardState::registered;
     }
   }
@@ -153,8 +168,7 @@ void Directory::resume_lookups(const std::function<bool(Coverage)>& is_restored)
 
 void Directory::visit_orphaned_shards(const std::function<void(ShardId, Coverage)>& visit) const {
   for (std::size_t id = 0; id < kShardCount; ++id) {
-    if (shards_[id].state == ShardState::registering ||
-        shards_[id].state == ShardState::registered) {
+    if (shards_[id].state != ShardState::foreign && shards_[id].state != ShardState::ready) {
       visit(id, shards_[id].coverage);
     }
   }

@@ -23,6 +23,8 @@ struct DirectoryAnswer {
   Kind kind = Kind::free;
   NodeId master = 0;
   Coverage coverage;  // Of an orphaned name.
+  // An orphaned or free name is that only if none of these serving members masters it.
+  NodeMask predecessors = 0;
 };
 
 // The masters of which a witness has complete records.
@@ -58,6 +60,19 @@ class Directory {
   // Does nothing unless the entry names `master`.
   void remove_master(const HashedName& name, NodeId master);
 
+  // Whether a registration or a PredecessorMessage of `epoch` applies to `shard`. One of an earlier
+  // epoch does unless its sender has been asked to repeat it.
+  bool accepts_registration(ShardId shard, std::uint32_t epoch) const {
+    const ShardState state = shards_[shard].state;
+    return state != ShardState::foreign &&
+           (epoch == context_.view.epoch || state != ShardState::registering);
+  }
+  // A *predecessor* may master names of the shard that have no entry.
+  void set_predecessor(ShardId shard, NodeId node, bool is_predecessor) {
+    NodeMask& nodes = shards_[shard].predecessors;
+    nodes = is_predecessor ? nodes | get_node_bit(node) : nodes & ~get_node_bit(node);
+  }
+
   // The steps of a rebuild. install_view() returns the shards that need registrations. `masters`
   // have just ended.
   std::vector<ShardId> install_view(const View& previous_view, const WitnessedMasters& masters);
@@ -82,12 +97,19 @@ class Directory {
   std::uint32_t get_entry_count() const { return entries_.get_records().get_size(); }
 
  private:
-  enum class ShardState : std::uint8_t { foreign, registering, registered, ready };
+  enum class ShardState : std::uint8_t {
+    foreign,
+    registering,
+    orphaning,  // A predecessor has ended. The entries stay valid, but resent requests are awaited.
+    registered,
+    ready,
+  };
 
   struct Shard {
     ShardState state = ShardState::foreign;
     std::uint32_t owned_since_epoch = 0;
     Coverage coverage;
+    NodeMask predecessors = 0;
   };
   struct Entry {
     StoredName name;

@@ -120,6 +120,12 @@ class Engine {
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
+  // Begins to hand this node's resources over to the other members, so that leave() disturbs no
+  // request. The node keeps running meanwhile.
+  void begin_handover();
+  // Nothing once the handover has ended, or if none is possible. Otherwise a number that rises
+  // while it advances.
+  std::optional<std::uint64_t> get_handover_progress() const;
   // The driver drains its disk writes first, and drives the engine until its state is final.
   void leave();
 

@@ -1,6 +1,7 @@
 // The kinds of message that Statistics counts separately.
 #pragma once
 
+#include "protocol/handover_messages.hpp"
 #include "protocol/lock_messages.hpp"
 #include "protocol/outbox.hpp"
 #include "protocol/takeover_messages.hpp"
@@ -20,12 +21,12 @@ inline void add_message_counts(const Outbox& outbox, Statistics& statistics) {
                                  : statistics.sent_deadlock_message_count) +=
         outbox.get_sent_message_count(type);
   }
-  statistics.sent_rebuild_message_count =
-      count_sent_messages<FlushMarkerMessage, RegisterMessage, RegistrationDoneMessage,
-                          UnbindMessage, RestoreMessage, BoundMessage, RestoreDemandMessage,
-                          RestoreDemandDoneMessage, GuardDemandMessage, GuardDemandDoneMessage,
-                          WitnessResetMessage, RestorationDoneMessage, WitnessCompleteMessage,
-                          DepartedRecordMessage, DepartedRecordsCompleteMessage>(outbox);
+  statistics.sent_rebuild_message_count = count_sent_messages<
+      FlushMarkerMessage, RegisterMessage, RegistrationDoneMessage, PredecessorMessage,
+      LookupMessage, LookupReply, SuspendMessage, SuspendReply, ResumeMessage, TransferMessage,
+      RebindMessage, RestoreMessage, BoundMessage, RestoreDemandMessage, RestoreDemandDoneMessage,
+      GuardDemandMessage, GuardDemandDoneMessage, WitnessResetMessage, RestorationDoneMessage,
+      WitnessCompleteMessage, DepartedRecordMessage, DepartedRecordsCompleteMessage>(outbox);
   statistics.sent_witness_message_count =
       count_sent_messages<WitnessRecordMessage, WitnessAcknowledgementMessage>(outbox);
 }

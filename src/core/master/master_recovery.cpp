@@ -7,14 +7,12 @@ namespace {
 // A demoted member may hold a position that no flush marker reveals. So each epoch starts its
 // positions at a multiple of 2^38. A master that needs more simply continues into the next range.
 constexpr int kSequenceEpochShift = 64 - std::bit_width(kMaxEpoch);
-constexpr std::size_t kMaxMovedLockCount = 16;
 
 }  // namespace
 
 void Master::install_view() {
   witness_link_.install_view();
   resources_.set_erasure_allowed(false);
-  contended_resources_.clear();
   reserve_sequences(std::max(std::uint64_t{context_.view.epoch} << kSequenceEpochShift,
                              initial_order_.get_first_sequence()));
 }
@@ -86,6 +84,10 @@ bool Master::can_restore_lock(const Resource& resource, const RestoreMessage& me
 void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& message) {
   Resource& resource = resources_[resource_index];
   if (!can_restore_lock(resource, message)) {
+    // A guard has replaced the lock, so it stayed bound to a master that handed the resource over.
+    if (message.is_persistent && !message.request && message.held_mode > Mode::NL) {
+      return restore_lock(resource_index, {message.route, message.lock, Mode::NL});
+    }
     finish_operation(resource_index);
     throw ProtocolError("a restored lock contradicts the queues of its resource");
   }
@@ -294,33 +296,6 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
     queues_.grant_request(resource.queues, lock, request);
   }
   finish_operation(resource_index);
-}
-
-bool Master::relinquish_resource(PoolIndex resource_index) {
-  Resource& resource = resources_[resource_index];
-  // An UnbindMessage must follow the held answers, and precede the end of the registrations.
-  if (resource.is_assigned || resource.is_restricted() || !witness_link_.get_gate().is_open() ||
-      contended_resources_.contains(resource_index) || LockQueues::has_requests(resource.queues) ||
-      LockQueues::is_empty(resource.queues)) {
-    return false;
-  }
-  std::size_t lock_count = 0;
-  const auto must_stay = [&](const MasterLock& lock) {
-    return lock.is_revocable || lock.is_delegation || !context_.view.contains(lock.owner) ||
-           (lock.owner == context_.self && witness_link_.has_waiting_answers()) ||
-           ++lock_count > kMaxMovedLockCount;
-  };
-  if (queues_.find_holder(resource.queues, kAllModesMask, must_stay) != 0) {
-    return false;
-  }
-  while (const PoolIndex lock = queues_.find_holder(resource.queues, kAllModesMask,
-                                                    [](const MasterLock&) { return true; })) {
-    context_.send(queues_.get_lock(lock).owner, UnbindMessage{queues_.get_lock(lock).id});
-    destroy_lock(lock);
-  }
-  set_value(resource, std::nullopt);
-  resources_.erase_unregistered(resource_index);
-  return true;
 }
 
 }  // namespace interlock

@@ -114,14 +114,6 @@ void ResourceTable::expire_idle_resources() {
   }
 }
 
-// Such a resource came here in a rebuild, and its shard has since moved to a joiner. Kept for as
-// long as it is used, it would cost a third hop, a directory entry and a page of the pool's tail.
-bool ResourceTable::has_lost_shard(const Resource& resource) const {
-  return !resource.is_assigned &&
-         shard_map_.get_directory_node(HashedName(resource.name.get_view())) !=
-             context_.get_local_node();
-}
-
 // The record of an entry is loaded first, and its slot in the index once the name is in the cache.
 void ResourceTable::prefetch_expiring_resources() const {
   if (expiry_queue_.size() <= 2 * kExpiryPrefetchDistance) {
@@ -147,7 +139,7 @@ void ResourceTable::prefetch_expiring_resources() const {
   if (!can_erase(entry.index)) {
     return;  // mark_idle() schedules it again.
   }
-  if (resource.was_used && !has_lost_shard(resource)) {
+  if (resource.was_used) {
     schedule_expiry(entry.index);
   } else {
     erase(entry.index);

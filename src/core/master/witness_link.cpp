@@ -99,6 +99,7 @@ void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMe
   }
   gate_.send_local_frames(link.answers.get_bytes().substr(0, size));
   link.answers.consume(size);
+  link.acknowledged_count += message.count;
   if (link.answer_sizes.empty()) {
     awaited_nodes_ &= ~get_node_bit(get_node(sender));
   }
@@ -115,9 +116,6 @@ void WitnessLink::install_view() {
 }
 
 void WitnessLink::update_witnesses(NodeMask changed_masters) {
-  if (changed_masters == 0) {
-    return;
-  }
   const NodeId local_node = context_.get_local_node();
   if ((changed_masters & get_node_bit(local_node)) != 0) {
     std::ranges::fill(witness_ids_, MemberId::none);
@@ -141,6 +139,13 @@ void WitnessLink::update_witnesses(NodeMask changed_masters) {
   }
   for (const auto& [node, message] : resets) {
     context_.outbox.send(node, message);
+  }
+}
+
+void WitnessLink::mark_unsynchronized(ShardId shard) {
+  if (witness_ids_[shard] != MemberId::none) {
+    unsynchronized_shards_.set(shard);
+    resource_cursor_ = lock_cursor_ = 0;
   }
 }
 

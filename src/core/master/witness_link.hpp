@@ -24,9 +24,13 @@ class WitnessLink {
   // Sends `message` about a lock on `resource` to its owner, in order with earlier ones.
   template <typename Message>
   void send_to_owner(MemberId owner, PoolIndex resource, const Message& message) {
-    const std::optional<NodeId> witness =
-        awaited_nodes_ != 0 ? find_witness(owner, resource) : std::nullopt;
-    if (!witness || links_[*witness].answer_sizes.empty()) {
+    send_behind_records(owner, awaited_nodes_ != 0 ? find_witness(owner, resource) : std::nullopt,
+                        message);
+  }
+  // The same for any locks whose resources have `witness`.
+  template <typename Message>
+  void send_behind_records(MemberId owner, std::optional<NodeId> witness, const Message& message) {
+    if (!witness || owner != context_.self || links_[*witness].answer_sizes.empty()) {
       gate_.send(owner, message);
       return;
     }
@@ -71,19 +75,31 @@ class WitnessLink {
   void send_departed_record(MemberId owner, MasterHandle handle, const HashedName& name,
                             WitnessRecord witness_record);
 
+  WitnessRecord make_witness_record(PoolIndex lock) const;
+  // Sends a record that stands for no lock of this master. If it asks for an acknowledgement, the
+  // result is its number for is_acknowledged(), until the end of the epoch.
+  std::uint64_t send_temporary_record(NodeId witness, const WitnessRecordMessage& message) {
+    send_to_witness(witness, message);
+    return links_[witness].acknowledged_count + links_[witness].answer_sizes.size();
+  }
+  bool is_acknowledged(NodeId witness, std::uint64_t number) const {
+    return links_[witness].acknowledged_count >= number;
+  }
+
   // Assigns an idle resource of this node's shards to this node, if its locks would need a witness.
   void assign_resource(PoolIndex resource, const HashedName& name);
 
   // Takes only messages of the current epoch. Throws ProtocolError.
   void handle_message(MemberId sender, const WitnessAcknowledgementMessage& message);
 
-  bool has_waiting_answers() const { return awaited_nodes_ != 0; }
   AnswerGate& get_gate() { return gate_; }
 
   // Sends every waiting answer.
   void install_view();
   // Follows the new shard map. `changed_masters` have begun or ended.
   void update_witnesses(NodeMask changed_masters);
+  // This node may have lost locks in `shard`, which its witness lacks until they are restored.
+  void mark_unsynchronized(ShardId shard);
   // Completes the shards whose witness has stayed. Needs this node's locks on their names to be
   // restored.
   void confirm_records();
@@ -97,13 +113,13 @@ class WitnessLink {
     ByteQueue answers;
     // For each unacknowledged record, the size of the answers that follow it.
     std::deque<std::uint32_t> answer_sizes;
+    std::uint64_t acknowledged_count = 0;
   };
 
   std::optional<NodeId> find_witness(MemberId owner, PoolIndex resource) const {
     return owner == context_.self ? find_witness(resource) : std::nullopt;
   }
   std::optional<NodeId> find_witness(PoolIndex resource) const;
-  WitnessRecord make_witness_record(PoolIndex lock) const;
   void send_record(PoolIndex lock, WitnessRecord witness_record, bool acknowledge);
   // Does nothing unless the resource has an assignment that needs a witness.
   void send_assignment(PoolIndex resource, bool acknowledge);

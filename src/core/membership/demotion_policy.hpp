@@ -44,12 +44,12 @@ class DemotionPolicy {
   // `record` must be that of the view.
   std::optional<Demotion> decide_demotion(const MembershipRecord& record) const;
   NodeMask decide_promotions(MonotonicTime now, const MembershipRecord& record) const;
+  bool has_silent_demoted_member() const;
 
  private:
   using ReportField = NodeMask ResponseReportMessage::*;
 
   NodeMask get_voters(NodeId node) const { return view_.get_serving_nodes() & ~get_node_bit(node); }
-  bool has_silent_demoted_member() const;
   // The voters whose report lists `node` in `field`.
   NodeMask get_reporters(NodeId node, ReportField field) const;
   // Those that support a demotion for `cause`.

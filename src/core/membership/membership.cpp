@@ -508,7 +508,15 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
       get_record().epoch == obsolete_epoch_ && has_spare_epoch(get_record());
   const bool ends_provisional_state = lifecycle_.get_phase() == LifecyclePhase::requesting_lease &&
                                       has_room_for_departure(get_record());
-  if (!is_leaving && !is_epoch_obsolete && !ends_provisional_state &&
+  const NodeMask node_bit = get_node_bit(config_.node);
+  const bool begins_retirement = can_retire() && (view_.retiring_nodes & node_bit) == 0 &&
+                                 view_.departures.empty() &&
+                                 !demotion_policy_.has_silent_demoted_member();
+  const bool ends_drain =
+      get_record().epoch == retired_epoch_ && (get_record().drained_nodes & node_bit) != 0;
+  const bool changes_retirement =
+      (begins_retirement || ends_drain) && has_spare_epoch(get_record());
+  if (!is_leaving && !changes_retirement && !is_epoch_obsolete && !ends_provisional_state &&
       released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
       finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
@@ -538,6 +546,8 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
     demote_member(proposal, *demotion, get_self(), get_wall_time(now));
   } else if (is_role_change_due) {
     promote_members(proposal, promoted_nodes, get_self(), get_wall_time(now));
+  } else if (changes_retirement) {
+    set_retirement(proposal, config_.node, begins_retirement, get_wall_time(now));
   } else if (is_epoch_obsolete) {
     ++proposal.epoch;
   }

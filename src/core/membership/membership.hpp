@@ -125,6 +125,16 @@ class MembershipAgent {
   void set_replicated_nodes(NodeMask nodes) { demotion_policy_.set_replicated_nodes(nodes); }
   // Makes the next tick end the current epoch, even if no member or role changes.
   void request_new_epoch() { obsolete_epoch_ = view_.epoch; }
+  // Makes this member retire, as soon as the shards that move would not be frozen.
+  void request_retirement() { is_retirement_requested_ = true; }
+  // Whether that has been requested, and another member can take this one's shards.
+  bool can_retire() const {
+    return is_retirement_requested_ && !view_.is_demoted(config_.node) &&
+           (view_.get_directory_nodes() & ~get_node_bit(config_.node)) != 0 &&
+           (view_.retiring_nodes != 0 || !get_record().find_member(config_.node)->is_retiring);
+  }
+  // This member has handed everything over in the current epoch.
+  void finish_retirement() { retired_epoch_ = view_.epoch; }
 
   MemberState get_state() const { return lifecycle_.get_state(); }
   // Why the node has not joined yet, or why it stopped.
@@ -230,6 +240,8 @@ class MembershipAgent {
   std::vector<MemberId> released_departures_;
   std::vector<MemberId> repaired_departures_;
   std::vector<MemberId> finished_departures_;
+  bool is_retirement_requested_ = false;
+  std::uint32_t retired_epoch_ = 0;
   std::uint32_t obsolete_epoch_ = 0;
 
   std::uint64_t demotion_count_ = 0;

@@ -105,11 +105,20 @@ MembershipRecord MembershipRecord::copy_without_events() const {
   return copy;
 }
 
+NodeMask MembershipRecord::get_retiring_nodes() const {
+  NodeMask nodes = 0;
+  for (const MemberEntry& member : members) {
+    nodes |= member.is_retiring && !member.is_demoted() ? get_node_bit(get_node(member.id)) : 0;
+  }
+  return nodes != get_serving_nodes() ? nodes : 0;
+}
+
 View MembershipRecord::make_view() const {
   View view{.epoch = epoch,
             .protocol_version = protocol_version,
             .nodes = get_member_nodes(),
             .demoted_nodes = get_member_nodes() & ~get_serving_nodes(),
+            .retiring_nodes = get_retiring_nodes(),
             .departures = departures};
   for (const MemberEntry& member : members) {
     const NodeId node = get_node(member.id);

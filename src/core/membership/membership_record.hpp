@@ -49,6 +49,7 @@ struct MemberEntry {
   // Version 0.3 set these two. They are ignored, and keep their bytes from later fields.
   bool first_retired_flag = false;
   bool second_retired_flag = false;
+  bool is_retiring = false;  // It is serving, and hands its resources over for a drain or a leave.
   UnknownFields unknown_fields;
 
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }
@@ -170,6 +171,8 @@ struct MembershipRecord {
   NodeMask get_member_nodes() const;
   NodeMask get_demoted_nodes(DemotionCause cause) const;
   NodeMask get_serving_nodes() const { return get_demoted_nodes(DemotionCause::none); }
+  // None while every serving member is retiring.
+  NodeMask get_retiring_nodes() const;
   // Whether some departure does.
   bool needs_recovery() const;
   View make_view() const;

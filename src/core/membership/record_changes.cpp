@@ -60,6 +60,7 @@ void set_roles(MembershipRecord& record, NodeMask nodes, const DemotionEvidence&
     member.demotion_cause = evidence.cause;
     if (member.is_demoted() != was_demoted) {
       member.role_epoch = record.epoch;
+      member.is_retiring = false;
       log_event(record,
                 {.type = was_demoted ? MembershipEventType::promoted : MembershipEventType::demoted,
                  .time = time,
@@ -82,12 +83,20 @@ NodeMask select_serving_nodes(const MembershipRecord& record) {
   return record.get_member_nodes();
 }
 
+// Returns whether that has changed the entry of a serving member.
+bool set_retiring(MembershipRecord& record, NodeId node, bool is_retiring) {
+  const auto member = std::ranges::find(
+      record.members, node, [](const MemberEntry& entry) { return get_node(entry.id); });
+  return member != record.members.end() && !member->is_demoted() &&
+         std::exchange(member->is_retiring, is_retiring) != is_retiring;
+}
+
 // Follows each change of the members or of drained_nodes, in the epoch of that change.
 void reassign_roles(MembershipRecord& record, MemberId decider, WallTime time) {
   const NodeMask serving_nodes = select_serving_nodes(record);
   set_roles(record, serving_nodes, {}, decider, time);
-  set_roles(record, record.drained_nodes & ~serving_nodes, {.cause = DemotionCause::drained},
-            MemberId::none, time);
+  set_roles(record, record.drained_nodes & ~serving_nodes & ~record.get_retiring_nodes(),
+            {.cause = DemotionCause::drained}, MemberId::none, time);
 }
 
 bool is_recovery_backlog_full(const MembershipRecord& record) {
@@ -340,6 +349,23 @@ bool admit_node(MembershipRecord& record, NodeId node, WallTime time) {
   return true;
 }
 
+bool set_retirement(MembershipRecord& record, NodeId node, bool is_retiring, WallTime time) {
+  if (!set_retiring(record, node, is_retiring)) {
+    return false;
+  }
+  start_epoch(record);
+  reassign_roles(record, MemberId::none, time);
+  return true;
+}
+
+bool begin_drain(MembershipRecord& record, NodeId node, WallTime time) {
+  if ((record.drained_nodes & get_node_bit(node)) == 0 &&
+      (record.get_serving_nodes() & ~record.drained_nodes & ~get_node_bit(node)) != 0) {
+    set_retiring(record, node, true);
+  }
+  return drain_node(record, node, time);
+}
+
 bool drain_node(MembershipRecord& record, NodeId node, WallTime time) {
   if ((record.drained_nodes & get_node_bit(node)) != 0) {
     return false;
@@ -360,7 +386,8 @@ bool undrain_node(MembershipRecord& record, NodeId node, WallTime time) {
     return false;
   }
   record.drained_nodes &= ~bit;
-  if (is_demoted || select_serving_nodes(record) != record.get_serving_nodes()) {
+  if (set_retiring(record, node, false) || is_demoted ||
+      select_serving_nodes(record) != record.get_serving_nodes()) {
     start_epoch(record);
   }
   log_operator_event(record, MembershipEventType::undrained, node, time);

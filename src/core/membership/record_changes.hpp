@@ -59,6 +59,11 @@ bool admit_node(MembershipRecord& record, NodeId node, WallTime time);
 // Keeps `node` and its later incarnations demoted, except while every member is drained. Returns
 // whether the record changed.
 bool drain_node(MembershipRecord& record, NodeId node, WallTime time);
+// The same, but a serving member first retires, and demotes itself once it has handed over.
+bool begin_drain(MembershipRecord& record, NodeId node, WallTime time);
+// Begins or ends the retirement of a serving member. A drained one is demoted at its end. Returns
+// whether the record has changed.
+bool set_retirement(MembershipRecord& record, NodeId node, bool is_retiring, WallTime time);
 // Undoes drain_node(), and promotes `node` whatever the cause of its demotion. Returns whether the
 // record changed.
 bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);

@@ -53,6 +53,10 @@ struct NodeContext {
     });
     return nodes;
   }
+  bool has_shard_change(const View& previous_view) const {
+    return get_changed_masters(previous_view) != 0 ||
+           view.retiring_nodes != previous_view.retiring_nodes;
+  }
   bool is_demoted() const { return view.is_demoted(get_local_node()); }
 
   // Drops the message if `member` has departed: its node's buffer may belong to a successor.

@@ -25,6 +25,7 @@ struct ResourceQuery {
   static constexpr MessageType kType = 53;
   Route route;
   std::uint64_t query = 0;
+  NodeMask asked_predecessors = 0;
 };
 
 // Asks the owner of `locks` for one part of the answer to a query of `origin`.

@@ -28,7 +28,7 @@ struct Departure {
 };
 
 struct View {
-  // Rises by one with each change of `members` or `demoted_nodes`. `departures` also shrinks,
+  // Rises by one with each change of `members` or their roles. `departures` also shrinks,
   // or is repaired, within an epoch. A node may skip epochs.
   std::uint32_t epoch = 0;
   // The active version. It changes only with the epoch, and nothing of a later one may be sent.
@@ -36,6 +36,9 @@ struct View {
   NodeMask nodes = 0;
   // Members that are no directory node, master or witness. Never all of `nodes`.
   NodeMask demoted_nodes = 0;
+  // Serving members that hand their resources over, and are no directory node or witness. Never
+  // all.
+  NodeMask retiring_nodes = 0;
   NodeMask nodes_with_recovery_handler = 0;
   std::array<MemberId, kMaxNodeCount> members{};     // MemberId::none outside `nodes`.
   std::array<std::string, kMaxNodeCount> addresses;  // "host:port" of each member.
@@ -47,6 +50,7 @@ struct View {
   std::array<std::uint64_t, kMaxNodeCount> join_tokens{};
 
   NodeMask get_serving_nodes() const { return nodes & ~demoted_nodes; }
+  NodeMask get_directory_nodes() const { return get_serving_nodes() & ~retiring_nodes; }
   bool is_demoted(NodeId node) const { return (demoted_nodes & get_node_bit(node)) != 0; }
 
   bool contains(MemberId member) const {

@@ -55,11 +55,15 @@ void LockQueryService::handle_message(MemberId /*sender*/, const ResourceQuery& 
                       .is_retained = true}});
       }
     });
-  } else if (serving_.directory.is_local(name)) {
-    if (const DirectoryAnswer answer = serving_.directory.look_up(name);
-        answer.kind == DirectoryAnswer::Kind::mastered) {
-      return context_.outbox.send(answer.master, query);
-    }
+  } else if (!serving_.directory.is_local(name)) {
+    return context_.outbox.send(serving_.directory.get_shard_map().get_directory_node(name), query);
+  } else if (const DirectoryAnswer answer = serving_.directory.look_up(name);
+             answer.kind == DirectoryAnswer::Kind::mastered) {
+    return context_.outbox.send(answer.master, query);
+  } else if (const NodeMask nodes = answer.predecessors & ~query.asked_predecessors) {
+    const NodeId node = std::countr_zero(nodes);
+    return context_.outbox.send(
+        node, ResourceQuery{route, query.query, query.asked_predecessors | get_node_bit(node)});
   }
   report.part_count =
       1 + send_owner_queries(context_,

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "recovery/departure_recovery.hpp"
+#include "recovery/handover_receiver.hpp"
+#include "recovery/handover_sender.hpp"
 #include "recovery/rebuild_progress.hpp"
 
 namespace interlock {
@@ -16,8 +18,13 @@ namespace interlock {
 class Rebuild {
  public:
   Rebuild(NodeContext& context, MembershipAgent& membership, DepartureRecovery& recovery,
-          Roles roles)
-      : context_(context), membership_(membership), recovery_(recovery), roles_(roles) {}
+          HandoverSender& handover_sender, HandoverReceiver& handover_receiver, Roles roles)
+      : context_(context),
+        membership_(membership),
+        recovery_(recovery),
+        handover_sender_(handover_sender),
+        handover_receiver_(handover_receiver),
+        roles_(roles) {}
 
   void install_view(const View& previous_view);
   void handle_message(MemberId sender, const FlushMarkerMessage& message);
@@ -74,6 +81,8 @@ class Rebuild {
   NodeContext& context_;
   MembershipAgent& membership_;
   DepartureRecovery& recovery_;
+  HandoverSender& handover_sender_;
+  HandoverReceiver& handover_receiver_;
   Roles roles_;
   ReportTable& reports_ = roles_.serving.reports;
   Restorer& restorer_ = roles_.requester.get_restorer();
@@ -83,8 +92,6 @@ class Rebuild {
   MonotonicTime start_time_;
   NodeMask registered_nodes_ = 0;
   bool are_departures_expired_ = false;
-  // This node has lost a shard since it last looked for resources outside its shards.
-  bool has_lost_shard_ = false;
   ShardSet unregistered_shards_;
 };
 

@@ -19,7 +19,6 @@ enum class Binding : std::uint8_t {
   routed,     // Its request was sent by name to a node that may forward it. No answer yet.
   restoring,  // The same for its RestoreMessage.
   bound,      // Its master has recorded it.
-  unbound,    // Its master has given up the resource.
   covered,    // It was granted under a delegation, and the master knows only that.
   splitting,  // It is leaving a delegation. No answer yet.
 };
@@ -60,10 +59,9 @@ constexpr unsigned get_next_states(Binding binding) {
   return select_mask(binding, make_state_mask(routed, covered),            // unsent
                      make_state_mask(bound, routed, restoring, unsent),    // routed
                      make_state_mask(bound, routed, restoring, unsent),    // restoring
-                     make_state_mask(unbound, routed, restoring, unsent),  // bound
-                     make_state_mask(routed, restoring, unsent),           // unbound
-                     make_state_mask(splitting, unsent),                   // covered
-                     make_state_mask(bound, restoring, unsent)             // splitting
+                     make_state_mask(bound, routed, restoring, unsent),    // bound
+                     make_state_mask(covered, splitting, unsent),          // covered
+                     make_state_mask(bound, restoring, splitting, unsent)  // splitting
   );
 }
 

@@ -1,9 +1,10 @@
-// `interlock drain` and `interlock undrain`: demote a node for maintenance, and promote it again.
+// `interlock drain` and `interlock undrain`: empty a node for maintenance, and promote it again.
 #include <fmt/core.h>
 
 #include <thread>
 
 #include "cli/operator_support.hpp"
+#include "config/key_file.hpp"
 #include "membership/record_changes.hpp"
 
 namespace interlock::cli {
@@ -12,6 +13,7 @@ namespace {
 using namespace admin;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kHandoverQueryTimeout = std::chrono::seconds(1);
 
 struct DrainOptions : RecordChangeOptions {
   bool no_wait = false;
@@ -19,6 +21,31 @@ struct DrainOptions : RecordChangeOptions {
 
 bool is_last_undrained_member(const MembershipRecord& record, NodeId node) {
   return (record.get_member_nodes() & ~record.drained_nodes) == get_node_bit(node);
+}
+
+// Returns once `node` has stopped retiring, does not answer, or has handed nothing over for
+// `timeout`.
+void wait_for_handover(const ClusterConfig& config, const MembershipRecord& record, NodeId node,
+                       Duration timeout) {
+  auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::uint64_t lowest_count = UINT64_MAX;
+  ClusterClient client(config, load_current_keys(config.key_file).keys,
+                       std::min(timeout, kHandoverQueryTimeout));
+  client.select_members(record);
+  for (bool is_retiring = true; is_retiring && std::chrono::steady_clock::now() < deadline;) {
+    is_retiring = false;
+    for (const auto& [id, report] :
+         client.query_nodes(StatusQuery{.includes_keys = false}, get_node_bit(node))) {
+      is_retiring = report.record.epoch < record.epoch ||
+                    (report.record.get_retiring_nodes() & get_node_bit(node)) != 0;
+      if (const std::uint64_t count = report.get_statistic("live_resource_count");
+          count < lowest_count) {
+        lowest_count = count;
+        deadline = std::chrono::steady_clock::now() + timeout;
+      }
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 // Returns the serving members that have not completed the rebuild of `record` within `timeout`.
@@ -65,11 +92,11 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
   const NodeId node = options.node.value_or(0);
   RecordClient disk(client.get_config(), options.get_timeout());
   bool is_changed = false;
-  const Result<MembershipRecord> record =
+  Result<MembershipRecord> record =
       change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
-        is_changed =
-            is_drained ? !is_last_undrained_member(current, node) && drain_node(current, node, time)
-                       : undrain_node(current, node, time);
+        is_changed = is_drained ? !is_last_undrained_member(current, node) &&
+                                      begin_drain(current, node, time)
+                                : undrain_node(current, node, time);
         return is_changed;
       });
   if (!record.is_ok()) {
@@ -79,6 +106,18 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
     return report_status(
         {StatusCode::conflict,
          fmt::format("node {} cannot be drained: it is the last member that is not", node)});
+  }
+  if (is_drained && !options.no_wait && (record->get_retiring_nodes() & get_node_bit(node)) != 0) {
+    wait_for_handover(client.get_config(), *record, node, options.get_timeout());
+    // The other members take over whatever the node has not handed over.
+    record =
+        change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
+          return (current.drained_nodes & get_node_bit(node)) != 0 &&
+                 set_retirement(current, node, false, time);
+        });
+    if (!record.is_ok()) {
+      return report_status(record.get_status());
+    }
   }
   const Result<bool> has_copy = wait_for_record_copies(client.get_config(), disk, *record);
   if (!has_copy.is_ok()) {

@@ -151,13 +151,6 @@ void History::record_sent_grant(Lock& lock, MemberId master) {
   }
 }
 
-void History::record_unbinding(Lock& lock) {
-  if (lock.request && lock.request->grantor != nullptr) {
-    lock.request->grantor = nullptr;
-    finish_change(*lock.resource);
-  }
-}
-
 void History::record_accepted_grant(Lock& lock, bool is_accepted) {
   if (!lock.request || !lock.request->is_subject_to_queue() ||
       lock.request->accepted.has_value() == is_accepted) {

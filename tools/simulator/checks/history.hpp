@@ -37,8 +37,6 @@ class History {
   void record_queued(Lock& lock, std::uint64_t sequence);
   // Only the deadlock oracle uses this: a request whose grant is in flight waits for nothing.
   void record_sent_grant(Lock& lock, MemberId master);
-  // The master gives the lock up, which voids a grant that a demoted owner has not delivered.
-  void record_unbinding(Lock& lock);
   // Whether the lock's owner has a grant that it cannot deliver yet.
   void record_accepted_grant(Lock& lock, bool is_accepted);
   // These two precede record_grant(). The lock takes over a persistent lock of `transaction`.

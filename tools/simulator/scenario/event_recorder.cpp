@@ -77,13 +77,6 @@ void EventRecorder::handle_send(MemberId sender, MemberId receiver, std::string_
     if (bytes.front() == FlushMarkerMessage::kType) {
       Decoder(bytes.substr(kMessageHeaderSize)).read(epoch);
     }
-    if (bytes.front() == UnbindMessage::kType) {
-      LockId id{};
-      Decoder(bytes.substr(kMessageHeaderSize)).read(id);
-      if (const auto found = locks_by_id_.find({receiver, id}); found != locks_by_id_.end()) {
-        history_.record_unbinding(*found->second->model);
-      }
-    }
     // A grant from before the sender's demotion is void.
     if (bytes.front() != GrantedMessage::kType || epoch < view.role_epochs[get_node(sender)]) {
       continue;

@@ -92,6 +92,26 @@ void FaultInjector::leave_cluster(NodeId node) {
   cluster_.leave_cluster(node);
 }
 
+void FaultInjector::hand_over_and_leave(NodeId node) {
+  if (cluster_.is_active_member(node)) {
+    cluster_.call_engine(node, [](Engine& engine) { return engine.begin_handover(), true; });
+    leave_after_handover(cluster_.get_member(node), 200);
+  }
+}
+
+void FaultInjector::leave_after_handover(MemberId member, int remaining_poll_count) {
+  record_fault("leave_handover", {FaultSeverity::benign}, 10ms, [=, this] {
+    const NodeId node = get_node(member);
+    if (!cluster_.is_running(node) || cluster_.get_member(node) != member) {
+      return;
+    }
+    cluster_.is_paused(node) ||
+            (remaining_poll_count > 0 && cluster_.get_engine(node).get_handover_progress())
+        ? leave_after_handover(member, remaining_poll_count - 1)
+        : leave_cluster(node);
+  });
+}
+
 void FaultInjector::pause_node(NodeId node, Duration duration) {
   if (!cluster_.is_running(node) || cluster_.is_paused(node)) {
     return;
@@ -112,7 +132,10 @@ void FaultInjector::pause_node(NodeId node, Duration duration) {
   cluster_.pause_node(node);
 }
 
-void FaultInjector::demote_node(NodeId node) { change_record("demotion", node, drain_node); }
+void FaultInjector::demote_node(NodeId node) {
+  change_record("demotion", node, interlock::drain_node);
+}
+void FaultInjector::drain_node(NodeId node) { change_record("drain", node, begin_drain); }
 void FaultInjector::promote_node(NodeId node) { change_record("promotion", node, undrain_node); }
 
 void FaultInjector::change_record(std::string_view name, NodeId node,

@@ -15,6 +15,10 @@ class FaultInjector {
   void crash_node(NodeId node, bool refuses_connections);
   void start_node(NodeId node);
   void leave_cluster(NodeId node);
+  // Leaves once the handover has ended, or after 2 s.
+  void hand_over_and_leave(NodeId node);
+  // As the operator's command does: the node hands over before its demotion.
+  void drain_node(NodeId node);
   void pause_node(NodeId node, Duration duration);
   // As `interlock drain` and `undrain` do. The members notice at their next renewal.
   void demote_node(NodeId node);
@@ -42,6 +46,7 @@ class FaultInjector {
   NodeMask get_all_nodes() const { return get_node_bit(cluster_.get_node_count()) - 1; }
 
  private:
+  void leave_after_handover(MemberId member, int remaining_poll_count);
   void change_record(std::string_view name, NodeId node,
                      bool (*change)(MembershipRecord&, NodeId, WallTime));
 

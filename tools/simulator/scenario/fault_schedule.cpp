@@ -1,5 +1,6 @@
 #include "simulator/scenario/fault_schedule.hpp"
 
+#include "protocol/handover_messages.hpp"
 #include "protocol/persistent_lock_messages.hpp"
 #include "simulator/cluster/message_text.hpp"
 
@@ -26,12 +27,13 @@ constexpr std::array<std::uint32_t, 13> kFaultWeights{30, 12, 8, 5, 2, 8, 15, 28
 }  // namespace
 
 FaultSchedule::FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
-                             Random& random, bool is_extended)
+                             Random& random, bool is_extended, bool has_planned_changes)
     : cluster_(cluster),
       injector_(injector),
       workload_(workload),
       random_(random),
-      is_extended_(is_extended) {
+      is_extended_(is_extended),
+      has_planned_changes_(has_planned_changes) {
   cluster.add_observer(*this);
 }
 
@@ -40,6 +42,10 @@ void FaultSchedule::run_faults() {
   for (int count = random_.draw_choice({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}); count != 0; --count) {
     // Each fault meets messages in flight.
     scheduler.run_for(random_.draw_duration({}, workload_.start_burst()));
+    if (has_planned_changes_) {
+      inject_planned_change(draw_node());
+      continue;
+    }
     draw_target_phase();
     if (random_.draw_chance(40)) {
       target_message_type_ =
@@ -99,6 +105,15 @@ void FaultSchedule::handle_send(MemberId sender, MemberId receiver, std::string_
       injector_.record_fault("delayed_announcement", {FaultSeverity::benign}, {}, [=, this] {
         inject_announcement_fault(get_node(sender), get_node(receiver));
       });
+    }
+  }
+  for (std::string_view rest = bytes; target_handover_type_ && !is_finishing_ && !rest.empty();) {
+    if (take_frame(rest).type == target_handover_type_ && random_.draw_chance(50)) {
+      target_handover_type_.reset();
+      injector_.record_fault(
+          "interrupted_handover", {FaultSeverity::benign},
+          random_.draw_duration({}, random_.draw_choice({0us, 0us, 500us})),
+          [=, this] { inject_handover_fault(get_node(sender), get_node(receiver)); });
     }
   }
   while (target_message_type_ && !is_finishing_ && !bytes.empty()) {
@@ -204,6 +219,42 @@ void FaultSchedule::inject_fault(NodeId node) {
       return repeat_action("crash_loop", [this, node] {
         cluster_.is_running(node) ? injector_.crash_node(node, true) : injector_.start_node(node);
       });
+  }
+}
+
+// The load lasts for as long as the changes, so that contended resources move.
+void FaultSchedule::inject_planned_change(NodeId node) {
+  for (int count = random_.draw_choice({1, 2, 4}); count != 0; --count) {
+    if (random_.draw_chance(50)) {
+      target_handover_type_ = random_.draw_choice(
+          {LookupMessage::kType, SuspendMessage::kType, SuspendReply::kType, TransferMessage::kType,
+           RebindMessage::kType, PredecessorMessage::kType});
+    }
+    const Duration duration = random_.draw_duration({}, random_.draw_choice({60ms, 400ms}));
+    workload_.raise_rate(duration);
+    if (!cluster_.is_running(node)) {
+      injector_.start_node(node);
+    } else if (cluster_.get_engine(node).get_membership().get_view().is_demoted(node)) {
+      injector_.promote_node(node);
+    } else {
+      random_.draw_chance(70) ? injector_.drain_node(node) : injector_.hand_over_and_leave(node);
+    }
+    cluster_.get_scheduler().run_for(duration);
+    node = random_.draw_chance(60) ? node : draw_node();
+  }
+}
+
+void FaultSchedule::inject_handover_fault(NodeId sender, NodeId receiver) {
+  const NodeId node = random_.draw_choice({sender, receiver, draw_node()});
+  switch (random_.draw_index(5)) {
+    case 0:
+      return inject_demotion(node);
+    case 1:
+      return injector_.promote_node(draw_node());
+    case 2:
+      return inject_fault(node);
+    default:
+      return injector_.crash_node(node, true);
   }
 }
 

@@ -8,9 +8,9 @@ namespace interlock::simulator {
 
 class FaultSchedule : private ClusterObserver {
  public:
-  // With `is_extended`, see kFirstExtendedSeed.
+  // With `is_extended`, see kFirstExtendedSeed. With `has_planned_changes`, see kFirstHandoverSeed.
   FaultSchedule(CheckedCluster& cluster, FaultInjector& injector, Workload& workload,
-                Random& random, bool is_extended);
+                Random& random, bool is_extended, bool has_planned_changes);
 
   // Runs the simulation until every fault has ended, every node runs and the cluster is stable.
   void run_faults();
@@ -27,6 +27,8 @@ class FaultSchedule : private ClusterObserver {
   void inject_adoption_fault(NodeId node);
   void inject_announcement_fault(NodeId sender, NodeId receiver);
   void inject_fault(NodeId node);
+  void inject_planned_change(NodeId node);
+  void inject_handover_fault(NodeId sender, NodeId receiver);
   void inject_demotion(NodeId node);
   void inject_faults_in_recovery(NodeId node);
   void repeat_action(std::string_view name, const std::function<void()>& action);
@@ -42,11 +44,13 @@ class FaultSchedule : private ClusterObserver {
   Workload& workload_;
   Random& random_;
   const bool is_extended_;
+  const bool has_planned_changes_;
   bool targets_announcement_ = false;  // The next announcement for a joiner triggers a fault.
   // The next node to enter this phase triggers a fault.
   std::optional<RebuildPhase> target_phase_;
   // So does the next sender of this message.
   std::optional<MessageType> target_message_type_;
+  std::optional<MessageType> target_handover_type_;
   NodeMask supervised_nodes_ = ~NodeMask{0};  // Those that restart by themselves.
   bool is_finishing_ = false;
 };

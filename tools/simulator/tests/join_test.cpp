@@ -94,17 +94,18 @@ TEST_F(JoinTest, KeepsValueValidWhenDownConversionTimesOutDuringTheMove) {
   verify_moved_value();
 }
 
-TEST_F(JoinTest, KeepsContendedResourceWithItsMaster) {
+TEST_F(JoinTest, MovesContendedResource) {
   const ClientLock& waiter =
       cluster_.queue_lock(cluster_.begin_transaction(0), kJoinerRow, Mode::EX);
   injector_.start_node(kJoiner);
   cluster_.run_for(1s);
-  EXPECT_EQ(cluster_.get_master(waiter), old_master_);
+  EXPECT_EQ(cluster_.get_master(waiter), kJoiner);
+  client_.release_lock(*holder_);
+  EXPECT_EQ(cluster_.wait_for_outcome(waiter), StatusCode::ok);
 }
 
 // The waiter is queued and granted in the epoch of the join, before the master scans kJoinerRow. It
-// is persistent, so the delivery of its grant awaits a publication, and a move would void the
-// grant.
+// is persistent, so the delivery of its grant awaits a publication during the move.
 TEST_F(JoinTest, KeepsPositionOfRequestWithUndeliveredGrant) {
   const NodeId requester = 1 - old_master_;
   ClientLock& waiter = acquire_row(requester, Mode::NL);

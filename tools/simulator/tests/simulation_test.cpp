@@ -89,6 +89,10 @@ const RequiredCoverage kRequiredVoterCoverage{
       "voter_pause", "voter_rollback", "voter_wipe"}},
 };
 
+const RequiredCoverage kRequiredHandoverCoverage{
+    {"fault", {"drain", "interrupted_handover", "join", "leave_handover", "promotion"}},
+};
+
 void verify_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
                   const RequiredCoverage& required_coverage) {
   BatchResult result =
@@ -116,6 +120,10 @@ TEST(SimulationTest, KeepsEveryPromiseOnExtendedSeeds) {
 
 TEST(SimulationTest, KeepsEveryPromiseOnVoterSeeds) {
   verify_seeds(kFirstVoterSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10, kRequiredVoterCoverage);
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnHandoverSeeds) {
+  verify_seeds(kFirstHandoverSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 5, kRequiredHandoverCoverage);
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {

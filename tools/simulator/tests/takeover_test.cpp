@@ -405,8 +405,15 @@ TEST_F(TakeoverTest, TakesOverResourceThatStayedAfterPromotion) {
   cluster_.wait_until_stable();
   obtain_delegation(kFailingNode, name, Mode::CW);
   const ClientLock& holder = acquire_lock(kFailingNode, name, Mode::CW);
+  acquire_lock(0, name, Mode::NL);
   injector_.promote_node(2);
-  cluster_.wait_until_stable();
+  // The handover lacks the reply of node 0.
+  cluster_.wait_until([this] {
+    return cluster_.get_engine(kFailingNode).get_rebuild_progress().phase ==
+           RebuildPhase::restoring;
+  });
+  cluster_.get_network().hold_link(0, kFailingNode);
+  cluster_.run_for(50ms);
   ASSERT_EQ(cluster_.get_master(holder), kFailingNode);
   crash_node();
 

@@ -40,13 +40,14 @@ TEST_F(ValueBlockTest, IsValidOnlyFromWriteUntilLastLockEnds) {
   EXPECT_EQ(read_value(1, name_), std::nullopt);
 }
 
-TEST_F(ValueBlockTest, OutlastsEachChangeOfMasterOnlyUnderLockAboveConcurrentRead) {
+TEST_F(ValueBlockTest, OutlastsHandoverAndOutlastsTakeoverOnlyUnderLockAboveConcurrentRead) {
   const std::array<std::function<void()>, 5> changes{
       [this] { injector_.demote_node(kFailingNode); },
       [this] { injector_.promote_node(kFailingNode); },
       [this] { injector_.leave_cluster(kFailingNode); },
       [this] { injector_.start_node(kFailingNode); }, [this] { recover_member(crash_node()); }};
-  for (const std::function<void()>& change_master : changes) {
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const bool is_handover = index % 2 == 1;
     std::map<Mode, std::string> names;
     for (const Mode mode : kModes) {
       ClientLock& keeper = keep_value(2, names[mode] = make_name());
@@ -54,12 +55,13 @@ TEST_F(ValueBlockTest, OutlastsEachChangeOfMasterOnlyUnderLockAboveConcurrentRea
       client_.release_lock(keeper);
     }
     cluster_.run_for(5ms);
-    change_master();
+    changes[index]();
     cluster_.run_for(1s);
     for (const auto& [mode, name] : names) {
       const ValueBlock value = *cluster_.read_value(1, acquire_lock(1, name, Mode::NL).id);
-      EXPECT_EQ(value.is_valid, mode > Mode::CR) << name << " " << get_mode_name(mode);
-      EXPECT_EQ(value.get_bytes(), mode > Mode::CR ? "old" : "") << name;
+      EXPECT_EQ(value.is_valid, is_handover || mode > Mode::CR)
+          << name << " " << get_mode_name(mode);
+      EXPECT_EQ(value.get_bytes(), is_handover || mode > Mode::CR ? "old" : "") << name;
     }
   }
 }
@@ -151,6 +153,8 @@ TEST_F(ValueBlockTest, IsNotRestoredByOrphanThatWasGuardedBesideWriter) {
   cluster_.run_for(5ms);
   injector_.start_node(kFailingNode);
   cluster_.run_for(3s);
+  EXPECT_EQ(read_value(0, name_), "new");
+  demote_node();
   EXPECT_EQ(read_value(0, name_), std::nullopt);
 }
 

@@ -1,0 +1,119 @@
+// Moves the resources that this node masters outside its shards to their directory nodes.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "recovery/serving_roles.hpp"
+
+namespace interlock {
+
+// It runs one *round* at a time. A round seals a batch of resources, so that requests by name wait,
+// and suspends their locks. Once every owner has replied, it transfers each resource that no
+// operation has changed meanwhile. The others stay sealed for the next round. A round lasts as long
+// as a request to the slowest owner, so the handover slows down as the load rises.
+//
+// Invariants:
+//   1. A resource is transferred only while no message about its locks is in flight.
+//   2. Each suspended lock gets a RebindMessage or a ResumeMessage, unless one of its two masters
+//      ends. A ResumeMessage precedes this node's next flush marker.
+//   3. A resource outside this node's shards is registered, or its shard is in held_shards_.
+class HandoverSender {
+ public:
+  // `handle_unsealing` is called after resources have been unsealed or transferred.
+  HandoverSender(NodeContext& context, ServingRoles& serving,
+                 std::function<void()> handle_unsealing)
+      : context_(context), serving_(serving), handle_unsealing_(std::move(handle_unsealing)) {}
+
+  // These two precede and follow ServingRoles::install_view().
+  void end_epoch();
+  void begin_epoch(const View& previous_view);
+  // Tells the directory nodes of `shards` in which of them this node is a predecessor.
+  void announce_shards(const ShardSet& shards) const { send_shards(held_shards_ & shards, false); }
+  // Every registration of the epoch has arrived.
+  void allow_rounds();
+
+  // Takes only messages of the current epoch. Throws ProtocolError.
+  void handle_message(MemberId sender, const SuspendReply& reply);
+  MonotonicTime get_next_deadline() const;
+  void run_timers();
+
+  // Whether this node is retiring and masters nothing, and the directory nodes know that.
+  bool is_retired() const { return phase_ == Phase::retired; }
+  // Rises with each slice of a scan that is not a retry, and with each transfer.
+  std::uint64_t get_progress() const { return progress_; }
+
+ private:
+  enum class Phase : std::uint8_t {
+    suspended,           // Until allow_rounds().
+    scanning_all,        // While a held shard may have resources that are not marked as displaced.
+    scanning_displaced,  // Repeated for as long as one has had to stay.
+    confirming,          // An empty round shows that every transfer has arrived.
+    retired,
+    idle,
+  };
+
+  struct SealedResource {
+    PoolIndex index = 0;
+    NodeId destination = 0;
+  };
+  using Link = std::pair<NodeId, MemberId>;  // A destination and an owner.
+  struct SuspendedLock {
+    std::uint32_t position = 0;  // Of its resource in sealed_resources_.
+    Link link;
+    BoundLock lock;
+  };
+  enum class Outcome : std::uint8_t { transferred, repeated, kept };
+
+  bool is_retiring() const {
+    return (context_.view.retiring_nodes & get_node_bit(context_.get_local_node())) != 0;
+  }
+  NodeId get_destination(PoolIndex resource) const {
+    return shard_map_.get_directory_node(resources_.get_name(resource));
+  }
+  void send_shards(const ShardSet& shards, bool is_finished) const;
+  void select_resources();
+  void select_resource(PoolIndex resource);
+  void keep_resource(PoolIndex resource, NodeId destination);
+  void finish_scan();
+  void begin_round();
+  void send_suspension(Link link, const SuspendMessage& message);
+  // Without `can_transfer`, every resource stays.
+  void finish_round(bool can_transfer);
+  void transfer_resources(NodeId destination, const std::vector<PoolIndex>& resources);
+  void resume_locks(const std::vector<Outcome>& outcomes);
+
+  NodeContext& context_;
+  ServingRoles& serving_;
+  Master& master_ = serving_.master;
+  ResourceTable& resources_ = master_.get_resources();
+  const ShardMap& shard_map_ = serving_.directory.get_shard_map();
+  std::function<void()> handle_unsealing_;
+
+  Phase phase_ = Phase::suspended;
+  ShardSet owned_shards_;
+  ShardSet held_shards_;  // This node is a predecessor in these.
+  ScanCursor resource_cursor_;
+  ScanCursor displaced_cursor_;
+  bool has_kept_resource_ = false;  // In the current scan of the displaced resources.
+  MonotonicTime retry_time_;
+  std::uint64_t progress_ = 0;
+
+  std::vector<SealedResource> sealed_resources_;
+  std::vector<SuspendedLock> suspended_locks_;
+  // These two describe the latest selection, which includes erased resources.
+  std::uint32_t selected_count_ = 0;
+  NodeMask selected_destinations_ = 0;
+  std::vector<Link> destination_links_;
+  MonotonicTime round_deadline_ = kNever;  // kNever between rounds.
+  NodeMask round_nodes_ = 0;
+  Duration longest_round_trip_{};  // Since the latest round began.
+  // Those with unanswered SuspendMessages, and for each their number and when they were sent.
+  NodeMask awaited_nodes_ = 0;
+  std::array<std::uint32_t, kMaxNodeCount> unanswered_counts_{};
+  std::array<MonotonicTime, kMaxNodeCount> send_times_{};
+};
+
+}  // namespace interlock

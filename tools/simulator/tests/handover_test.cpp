@@ -1,0 +1,182 @@
+// Drains, leaves and promotions, which move resources from a live master.
+#include "protocol/handover_messages.hpp"
+#include "simulator/tests/takeover_fixture.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+class HandoverTest : public TakeoverTest, private ClusterObserver {
+ protected:
+  HandoverTest() { cluster_.add_observer(*this); }
+
+  Statistics get_statistics(NodeId node) const {
+    return cluster_.get_engine(node).get_statistics();
+  }
+  std::uint64_t get_sent_count(MessageType type) const { return sent_counts_[type]; }
+  void drain_and_wait() {
+    injector_.drain_node(kFailingNode);
+    cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
+    cluster_.wait_until_stable();
+  }
+  // They are older than any later resource, so they move first.
+  void add_unchecked_locks(int count) {
+    for (int index = 0; index < count; ++index) {
+      request_unchecked_lock(1, make_name(), Mode::PR);
+    }
+  }
+  void wait_for_message(MessageType type, std::uint64_t count = 1) {
+    const std::uint64_t expected_count = get_sent_count(type) + count;
+    cluster_.wait_until([&] { return get_sent_count(type) >= expected_count; });
+  }
+  bool is_granted_within(Duration timeout, NodeId node, std::string_view name, Mode mode) {
+    const ClientLock& lock = request_lock(node, name, mode);
+    return cluster_.get_scheduler().run_until([&] { return lock.outcome == StatusCode::ok; },
+                                              timeout);
+  }
+
+ private:
+  void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      ++sent_counts_[take_frame(bytes).type];
+    }
+  }
+
+  std::array<std::uint64_t, 256> sent_counts_{};
+};
+
+TEST_F(HandoverTest, DrainKeepsQueueOrderAndRestoresNothing) {
+  ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
+  ClientLock& converter = acquire_lock(0, name_, Mode::NL);
+  ClientLock& second = queue_lock(2, name_, Mode::EX);
+  ClientLock& third = queue_lock(1, name_, Mode::EX);
+  cluster_.queue_conversion(converter, Mode::EX);
+
+  drain_and_wait();
+
+  EXPECT_EQ(get_sent_count(RestoreMessage::kType), 0);
+  EXPECT_EQ(get_statistics(0).mastered_lock_count, 4);
+  client_.release_lock(holder);
+  for (ClientLock* const lock : {&converter, &second, &third}) {
+    EXPECT_EQ(cluster_.get_master(*lock), 0);
+    ASSERT_EQ(cluster_.wait_for_outcome(*lock), StatusCode::ok);
+    client_.release_lock(*lock);
+  }
+}
+
+TEST_F(HandoverTest, ValueUnderNullLockSurvivesDrainPromotionAndLeave) {
+  const ClientLock& lock = acquire_lock(1, name_, Mode::NL);
+  write_value(2, name_, "version 7");
+
+  drain_and_wait();
+  EXPECT_EQ(read_value(2, name_), "version 7");
+
+  injector_.promote_node(kFailingNode);
+  cluster_.wait_until([&] { return cluster_.get_master(lock) == kFailingNode; });
+  EXPECT_EQ(read_value(2, name_), "version 7");
+
+  injector_.hand_over_and_leave(kFailingNode);
+  cluster_.wait_until([this] { return !cluster_.is_running(kFailingNode); });
+  cluster_.wait_until_stable();
+  EXPECT_EQ(read_value(2, name_), "version 7");
+}
+
+TEST_F(HandoverTest, MovesResourceWhoseLocksNeedSeveralMessages) {
+  constexpr std::size_t kLockCount = 2 * kMaxHandoverLockCount + 1;
+  for (std::size_t count = 0; count < kLockCount; ++count) {
+    request_unchecked_lock(0, name_, Mode::NL);
+  }
+
+  drain_and_wait();
+
+  EXPECT_EQ(get_sent_count(TransferMessage::kType), 3);
+  EXPECT_EQ(get_sent_count(RestoreMessage::kType), 0);
+  EXPECT_EQ(get_statistics(0).mastered_lock_count, kLockCount);
+}
+
+// WAIT-6.
+TEST_F(HandoverTest, PromotedNodeMastersItsShareBesideDemotedNode) {
+  constexpr int kResourceCount = 3000;
+  injector_.demote_node(2);
+  demote_node();
+  for (int index = 0; index < kResourceCount; ++index) {
+    request_unchecked_lock(index % kNodeCount, fmt::format("page/{}", index), Mode::PR);
+  }
+
+  injector_.promote_node(kFailingNode);
+  cluster_.run_for(500ms);
+
+  for (const NodeId node : {0, 1, 3}) {
+    EXPECT_NEAR(get_statistics(node).live_resource_count, kResourceCount / 3, kResourceCount / 30);
+    EXPECT_EQ(get_statistics(node).directory_entry_count, 0);
+  }
+}
+
+TEST_F(HandoverTest, SilentOwnerDelaysNeitherRequestsNorOtherResources) {
+  const ClientLock& silent_lock = acquire_lock(2, name_, Mode::PR);
+  const ClientLock& other_lock = acquire_lock(1, make_name(), Mode::PR);
+  injector_.demote_node(2);
+  injector_.drain_node(kFailingNode);
+  wait_for_message(SuspendMessage::kType);
+  injector_.pause_node(2, 400ms);
+
+  cluster_.wait_until([&] { return cluster_.get_master(other_lock) == 0; });
+  EXPECT_TRUE(cluster_.is_paused(2));
+  EXPECT_TRUE(is_granted_within(50ms, 1, name_, Mode::PR));
+
+  cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
+  EXPECT_EQ(cluster_.get_master(silent_lock), 0);
+}
+
+// The parameters are the node that crashes, and the message at which it does. Node 3 hands over to
+// node 1, whose witness is node 0. No recovery completes.
+class HandoverCrashTest : public HandoverTest,
+                          public testing::WithParamInterface<std::tuple<NodeId, MessageType>> {
+ protected:
+  std::string make_moving_name() {
+    ShardMap map;
+    map.assign_shards(0b0111);
+    while (true) {
+      if (std::string name = make_name(kFailingNode, 1);
+          map.find_witness(get_shard(HashedName(name)), 1) == 0) {
+        return name;
+      }
+    }
+  }
+};
+
+TEST_P(HandoverCrashTest, KeepsEveryLockAndGrantsWhatDoesNotConflict) {
+  const auto [failing_node, message_type] = GetParam();
+  constexpr int kEarlierRoundCount = 20;
+  constexpr int kResourcesPerRound = 8;
+  add_unchecked_locks(kEarlierRoundCount * kResourcesPerRound);
+  std::vector<std::string> exclusive_names;
+  std::vector<std::string> shared_names;
+  for (NodeId index = 0; index < 3 * kResourcesPerRound; ++index) {
+    acquire_lock(1 + index % 3, exclusive_names.emplace_back(make_moving_name()), Mode::EX);
+    acquire_lock(1 + index % 3, shared_names.emplace_back(make_moving_name()), Mode::PR);
+  }
+
+  injector_.drain_node(kFailingNode);
+  wait_for_message(TransferMessage::kType, kEarlierRoundCount + 2);
+  wait_for_message(message_type);
+  injector_.crash_node(failing_node, true);
+  cluster_.wait_until([&] { return !get_view().departures.empty(); });
+
+  for (const std::string& name : shared_names) {
+    EXPECT_TRUE(is_granted_within(5ms, 0, name, Mode::PR)) << name;
+    EXPECT_TRUE(is_granted_within(5ms, 0, make_moving_name(), Mode::EX));
+  }
+  cluster_.run_for(500ms);
+  for (const std::string& name : exclusive_names) {
+    EXPECT_FALSE(is_granted_at_once(0, name, Mode::PR)) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachRole, HandoverCrashTest,
+    testing::Combine(testing::Values(1, 2, 3),
+                     testing::Values(SuspendMessage::kType, SuspendReply::kType,
+                                     TransferMessage::kType, RebindMessage::kType)));
+
+}  // namespace
+}  // namespace interlock::simulator
