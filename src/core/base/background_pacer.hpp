@@ -1,37 +1,57 @@
-// Limits the share of the engine's time that work takes for which no request waits.
+// Gives work for which no request waits only the time that the requests leave.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.hpp"
 
 namespace interlock {
 
-// While requests arrive, one slice runs per kInterval. An idle node runs its slices back to back.
-// `request_count` is the number of requests that this node has accepted. It reads no clock, so a
-// simulation replays. Not thread-safe.
+// A request's latency is a multiple of the event loop's iterations, which lengthen with the load.
+// So a busy node runs one slice per kIterationCount of them, and any other runs its slices back to
+// back. See journal/shard-changes.md. It reads no clock, so a simulation replays. Not thread-safe.
 class BackgroundPacer {
  public:
-  MonotonicTime get_next_time(std::uint64_t request_count) const {
-    return request_count != request_count_ ? slice_time_ + kInterval : slice_time_;
+  // Call it at least once per iteration. `request_count` is the number of requests that this node
+  // has accepted.
+  void record_iteration(MonotonicTime now, std::uint64_t request_count) {
+    if (now == iteration_start_time_) {
+      return;
+    }
+    const Duration length = std::min(now - std::exchange(iteration_start_time_, now), kMaxInterval);
+    mean_length_ += (length - mean_length_) / kSmoothingDivisor;
+    if (const Duration age = now - sample_time_; age >= kSampleInterval) {
+      const auto count = static_cast<Duration::rep>(request_count - sampled_request_count_);
+      is_busy_ = count > age / kBusyRequestInterval;
+      sample_time_ = now;
+      sampled_request_count_ = request_count;
+    }
   }
 
-  // Returns 1 if a slice is due, and then records it as run. A late call gets no second one,
-  // since it shows that the engine has no time to spare.
-  int take_slices(MonotonicTime now, std::uint64_t request_count) {
-    if (now < get_next_time(request_count)) {
-      return 0;
-    }
-    request_count_ = request_count;
-    slice_time_ = now;
-    return 1;
+  bool is_busy() const { return is_busy_; }
+  // When a busy node runs its next slice.
+  MonotonicTime get_next_time() const {
+    return slice_time_ + std::clamp(kIterationCount * mean_length_, kMinInterval, kMaxInterval);
   }
+  void record_slice(MonotonicTime now) { slice_time_ = now; }
 
  private:
-  static constexpr Duration kInterval = std::chrono::microseconds(125);
+  static constexpr int kIterationCount = 8;
+  static constexpr int kSmoothingDivisor = 8;
+  static constexpr Duration kMinInterval = std::chrono::microseconds(125);
+  static constexpr Duration kMaxInterval = std::chrono::milliseconds(4);
+  // A node is busy above 20,000 requests per second.
+  static constexpr Duration kBusyRequestInterval = std::chrono::microseconds(50);
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds(5);
 
+  MonotonicTime iteration_start_time_;
+  Duration mean_length_{};
+  MonotonicTime sample_time_;
+  std::uint64_t sampled_request_count_ = 0;
+  bool is_busy_ = false;
   MonotonicTime slice_time_;
-  std::uint64_t request_count_ = 0;
 };
 
 }  // namespace interlock

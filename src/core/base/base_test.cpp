@@ -7,7 +7,9 @@
 #include <map>
 #include <random>
 
+#include "base/background_pacer.hpp"
 #include "base/index_list.hpp"
+#include "base/index_set.hpp"
 #include "base/name_table.hpp"
 #include "base/text.hpp"
 
@@ -136,6 +138,45 @@ TEST(IndexListTest, KeepsOrderThroughErasure) {
 
 TEST(TextTest, EscapesControlBytes) {
   EXPECT_EQ(escape_bytes(std::string_view("a\\\n\x1b\0\xff", 6)), R"(a\\\x0a\x1b\x00\xff)");
+}
+
+TEST(BackgroundPacerTest, PacesOnlyBusyNodeAndYieldsToLongIterations) {
+  using std::chrono::microseconds;
+  BackgroundPacer pacer;
+  MonotonicTime now;
+  std::uint64_t request_count = 0;
+  // Returns the time from one slice to the next.
+  const auto run_iterations = [&](Duration length, int requests_per_iteration) {
+    for (int count = 0; count < 1000; ++count) {
+      pacer.record_iteration(now += length, request_count += requests_per_iteration);
+    }
+    pacer.record_slice(now);
+    return pacer.is_busy() ? pacer.get_next_time() - now : Duration();
+  };
+  EXPECT_EQ(run_iterations(microseconds(500), 1), Duration());
+  const Duration short_interval = run_iterations(microseconds(30), 3);
+  EXPECT_GT(short_interval, microseconds(100));
+  EXPECT_GT(run_iterations(microseconds(300), 30), 9 * short_interval);
+  EXPECT_LE(run_iterations(microseconds(30'000), 3000), microseconds(4000));
+  EXPECT_EQ(run_iterations(microseconds(30), 0), Duration());
+}
+
+TEST(IndexSetTest, ScansInSlicesWhileIndexesChange) {
+  IndexSet set;
+  for (const PoolIndex index : {1, 63, 64, 65, 5000}) {
+    set.insert(index);
+  }
+  std::vector<PoolIndex> indexes;
+  for (ScanCursor cursor = 0; cursor;) {
+    const std::size_t previous_count = indexes.size();
+    cursor = set.scan(*cursor, 2, [&](PoolIndex index) {
+      indexes.push_back(index);
+      set.erase(65);
+      set.insert(100'000);
+    });
+    EXPECT_LE(indexes.size() - previous_count, 2U);
+  }
+  EXPECT_EQ(indexes, (std::vector<PoolIndex>{1, 63, 64, 5000, 100'000}));
 }
 
 TEST(TypesTest, ParsesBothModeSpellingsInAnyCase) {

@@ -106,15 +106,14 @@ bool ReportTable::has_reported(MemberId member) const {
 
 bool ReportTable::have_all_reported(Coverage coverage, NodeMask ignored_nodes) const {
   return std::ranges::all_of(entries_, [&](const Entry& entry) {
-    return has_reported(entry) || entry.is_covered(coverage) ||
-           ((ignored_nodes & get_node_bit(get_node(entry.member))) != 0 &&
-            context_.view.contains(entry.member));
+    return has_reported(entry) || entry.is_covered(coverage) || is_member_on(entry, ignored_nodes);
   });
 }
 
-bool ReportTable::have_all_reported_or_expired() const {
-  return std::ranges::all_of(
-      entries_, [this](const Entry& entry) { return has_reported(entry) || entry.is_expired; });
+bool ReportTable::have_all_reported_or_expired(NodeMask ignored_nodes) const {
+  return std::ranges::all_of(entries_, [&](const Entry& entry) {
+    return has_reported(entry) || entry.is_expired || is_member_on(entry, ignored_nodes);
+  });
 }
 
 }  // namespace interlock

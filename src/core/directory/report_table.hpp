@@ -54,7 +54,7 @@ class ReportTable {
   bool has_reported(MemberId member) const;
   // Ignores the incarnations in `coverage`, and the members on `ignored_nodes`.
   bool have_all_reported(Coverage coverage = {}, NodeMask ignored_nodes = 0) const;
-  bool have_all_reported_or_expired() const;
+  bool have_all_reported_or_expired(NodeMask ignored_nodes = 0) const;
   // The members that have not reported.
   NodeMask get_unreported_nodes() const { return unreported_nodes_; }
   bool have_serving_members_reported() const {
@@ -78,6 +78,10 @@ class ReportTable {
 
   const Entry* find_entry(MemberId member) const;
   bool has_reported(const Entry& entry) const { return entry.report_epoch >= master_change_epoch_; }
+  bool is_member_on(const Entry& entry, NodeMask nodes) const {
+    return (nodes & get_node_bit(get_node(entry.member))) != 0 &&
+           context_.view.contains(entry.member);
+  }
   void update_unreported_nodes();
 
   const NodeContext& context_;

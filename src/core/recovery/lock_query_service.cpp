@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "protocol/validation.hpp"
+
 namespace interlock {
 namespace {
 
@@ -32,12 +34,41 @@ void LockQueryService::append_lock(MemberId origin, LockQueryReport& report,
   report.locks.push_back(std::move(lock));
 }
 
-void LockQueryService::handle_message(MemberId /*sender*/, const ResourceQuery& query) {
+bool LockQueryService::try_restore_name(const HashedName& name, NodeMask asked_predecessors) {
+  const ResourceTable& resources = serving_.master.get_resources();
+  PoolIndex resource = resources.find(name);
+  if (resource == 0) {
+    const DirectoryAnswer answer =
+        serving_.directory.is_local(name) ? serving_.directory.look_up(name) : DirectoryAnswer();
+    if (answer.kind != DirectoryAnswer::Kind::orphaned) {
+      return answer.kind != DirectoryAnswer::Kind::unknown;
+    }
+    // Only the router may create a name that a predecessor may have mastered.
+    if (answer.predecessors != 0) {
+      return (answer.predecessors & ~asked_predecessors) != 0 ||
+             serving_.reports.have_all_reported_or_expired();
+    }
+    resource = serving_.takeover.create_resource(name, answer.coverage);
+  }
+  serving_.master.update_queried_resource(resource);
+  return !resources.get_records().contains(resource) ||
+         serving_.takeover.are_live_locks_known(resource);
+}
+
+void LockQueryService::handle_message(MemberId sender, const ResourceQuery& query) {
   const Route& route = query.route;
   if (route.epoch != context_.view.epoch) {
     return;
   }
   const HashedName name(route.name);
+  if (!validate_name(route.name).is_ok()) {
+    throw ProtocolError(fmt::format("a query has a name of invalid size={}", route.name.size()));
+  }
+  if (!try_restore_name(name, query.asked_predecessors)) {
+    return tasks_.schedule_retry([this, sender, payload = encode(query)] {
+      handle_message(sender, decode<ResourceQuery>(payload));
+    });
+  }
   LockQueryReport report{query.query};
   std::map<MemberId, std::vector<LockId>> locks_by_owner;
   if (const PoolIndex resource = serving_.master.get_resources().find(name)) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/keeper.hpp"
+#include "recovery/deferred_tasks.hpp"
 #include "recovery/serving_roles.hpp"
 
 namespace interlock {
@@ -11,13 +12,20 @@ namespace interlock {
 class LockQueryService {
  public:
   LockQueryService(NodeContext& context, ServingRoles& serving, Requester& requester,
-                   const Keeper& keeper)
-      : context_(context), serving_(serving), requester_(requester), keeper_(keeper) {}
+                   const Keeper& keeper, DeferredTasks& tasks)
+      : context_(context),
+        serving_(serving),
+        requester_(requester),
+        keeper_(keeper),
+        tasks_(tasks) {}
 
   void handle_message(MemberId sender, const ResourceQuery& query);
   void handle_message(MemberId sender, const OwnerQuery& query);
 
  private:
+  // Has the locks on `name` restored, if this node takes it over. Returns false while a query
+  // must wait for that.
+  bool try_restore_name(const HashedName& name, NodeMask asked_predecessors);
   // Sends the earlier locks of `report` to `origin` if it is full.
   void append_lock(MemberId origin, LockQueryReport& report, ReportedLock lock) const;
   ReportedLock describe_own_lock(PoolIndex lock) const;
@@ -26,6 +34,7 @@ class LockQueryService {
   ServingRoles& serving_;
   Requester& requester_;
   const Keeper& keeper_;
+  DeferredTasks& tasks_;
 };
 
 }  // namespace interlock

@@ -38,7 +38,8 @@ class Rebuild {
   bool has_background_work() const {
     return can_restore_locks() || roles_.serving.has_background_work();
   }
-  void run_background_slice();
+  // With `is_paced`, it also burdens the other members as little as possible.
+  void run_background_slice(bool is_paced);
 
   bool is_complete() const { return step_ == Step::complete; }
   // False once only background work remains, however long that takes.
@@ -75,6 +76,7 @@ class Rebuild {
   void leave_step();
   void enter_step(Step step);
   void advance_steps();
+  void resume_queries();
   ScanCursor run_scan_slice(std::uint32_t cursor);
   ScanCursor register_resources(std::uint32_t cursor);
 
@@ -92,6 +94,8 @@ class Rebuild {
   MonotonicTime start_time_;
   NodeMask registered_nodes_ = 0;
   bool are_departures_expired_ = false;
+  NodeMask former_masters_ = 0;  // Includes the members that were demoted during this rebuild.
+  bool are_queries_suspended_ = false;
   ShardSet unregistered_shards_;
 };
 

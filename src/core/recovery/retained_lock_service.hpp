@@ -22,6 +22,7 @@ class RetainedLockService {
   void handle_query(MemberId sender, const RetainedLockQuery& query) {
     queries_.emplace_back(sender, query);
   }
+  bool has_queries() const { return !queries_.empty(); }
   bool has_urgent_work() const;
   void run_urgent_slice();
 

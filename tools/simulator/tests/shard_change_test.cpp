@@ -129,6 +129,33 @@ TEST_F(ShardChangeTest, ResumedNodeAnswersForRequestedNameBeforeItReports) {
             get_node_bit(kFailingNode));
 }
 
+TEST_F(ShardChangeTest, AnswersQueryDuringRestoration) {
+  cache_locks(1);
+  acquire_lock(1, name_, Mode::PR);
+  acquire_lock(1, name_, Mode::NL);
+  acquire_lock(kFailingNode, name_, Mode::PR);
+  crash_until_recovered();
+  const auto locks = std::make_shared<EncodedList<LockDetails>>();
+  std::optional<StatusCode> outcome;
+  const auto start_query = [&](Engine& engine) {
+    return engine.start_query({LockQueryType::resource, {name_}}, locks,
+                              [&](StatusCode status) { outcome = status; });
+  };
+  ASSERT_TRUE(cluster_.call_engine(2, start_query).is_ok());
+  cluster_.run_for(50ms);
+  EXPECT_EQ(outcome, StatusCode::ok);
+  EXPECT_EQ(locks->count_elements(), 2U);
+  EXPECT_TRUE(is_restoring());
+}
+
+TEST_F(ShardChangeTest, GuardsOrphanDuringRestoration) {
+  cache_locks(1);
+  cluster_.wait_for_outcome(request_lock(kFailingNode, name_, Mode::EX, {.persistent = true}));
+  crash_until_recovered();
+  EXPECT_EQ(get_prompt_outcome(2, name_, Mode::EX, {.no_wait = true}), StatusCode::conflict);
+  EXPECT_TRUE(is_restoring());
+}
+
 TEST_F(ShardChangeTest, SecondCrashKeepsRestoredLocks) {
   const ClientLock& early_lock = acquire_lock(1, make_name(2, 0), Mode::EX);
   const std::vector<std::string> names = make_names(kCachedLockCount, kFailingNode, 0);
