@@ -30,6 +30,7 @@ struct RebuildProgress {
   RebuildPhase phase = RebuildPhase::flushing;
   NodeMask awaited_nodes = 0;  // The members for which the phase waits.
   MonotonicTime start_time;
+  bool may_delay_requests = true;  // See Rebuild::may_delay_requests().
 };
 
 }  // namespace interlock

@@ -25,7 +25,8 @@ void read_membership(const Engine& engine, NodeReport& report) {
   const RebuildProgress progress = engine.get_rebuild_progress();
   report.rebuild_phase = progress.phase;
   report.awaited_nodes = progress.awaited_nodes;
-  if (report.is_member() && progress.phase != RebuildPhase::complete) {
+  if (report.is_member() && progress.phase != RebuildPhase::complete &&
+      progress.may_delay_requests) {
     report.rebuild_age = now - progress.start_time;
   }
 }

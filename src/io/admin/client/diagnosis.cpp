@@ -282,7 +282,15 @@ class Diagnoser {
         slowest = report;
       }
     }
-    if (slowest != nullptr && slowest->rebuild_phase != RebuildPhase::complete) {
+    if (slowest == nullptr || slowest->rebuild_phase == RebuildPhase::complete) {
+      return;
+    }
+    if (slowest->rebuild_age == Duration::zero()) {
+      add_problem("rebuild_incomplete", 0,
+                  fmt::format("the rebuild of epoch {} continues in the background, and delays no "
+                              "request",
+                              slowest->record.epoch));
+    } else {
       add_problem("rebuild_incomplete", slowest->awaited_nodes,
                   fmt::format("the rebuild of epoch {} has run for {}, and its phase `{}` waits "
                               "for {}",
