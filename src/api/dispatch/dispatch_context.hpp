@@ -26,12 +26,12 @@ struct DispatchContext {
   void publish_completions();
   void remove_port(const Port& port);
   MembershipReply get_membership() const;
-  // Calls run(), and returns how many more operations the locks that it ended count as. The end of
-  // one transaction releases up to a slice of them.
+  // Calls run(), and returns the number of locks that it ended after the first. Each counts as an
+  // operation, since the end of one transaction releases up to a slice of them.
   std::size_t measure_extra_work(auto&& run) {
     const std::uint64_t prior_count = ended_lock_count;
     run();
-    return (ended_lock_count - prior_count) / 2;
+    return std::max<std::uint64_t>(ended_lock_count - prior_count, 1) - 1;
   }
   // Sets the fields of `page` that clients read after the stop, unless that has been published.
   void record_final_state();
