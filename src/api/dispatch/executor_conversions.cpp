@@ -47,9 +47,10 @@ Status OperationExecutor::convert_lock() {
   if (operation_.has_flag(kHoldFlag) && conversion.mode == conversion.prior_mode &&
       !conversion.adds_persistence && conversion.mode > Mode::CR) {
     context_.route_events();  // The lock's earlier events come first.
-    context_.ports.push_event(get_target(), {.type = EventType::granted,
-                                             .mode = operation_.mode,
-                                             .fencing_token = record.fencing_token});
+    context_.ports.push_event(
+        get_target(), {.type = EventType::granted,
+                       .mode = operation_.mode,
+                       .fencing_token = engine_.get_stored_token(binding->get_lock(engine_))});
     return {};
   }
   if (operation_.has_flag(kInvalidateValueFlag)) {
@@ -127,12 +128,11 @@ void OperationExecutor::complete_deferred_conversion(const Status& failure) {
     report_outcome(failure);  // The lock has ended, or this conversion has had its outcome.
   } else if (HandleBinding& binding = client_.bindings[index]; is_local_conversion(*conversion)) {
     context_.ports.push_event(
-        get_target(),
-        {.type = EventType::granted,
-         .status =
-             operation_.has_flag(kAcknowledgeFlag) ? StatusCode::unacknowledged : StatusCode::ok,
-         .mode = operation_.mode,
-         .fencing_token = engine_.get_lock_record(binding.get_lock(engine_)).fencing_token});
+        get_target(), {.type = EventType::granted,
+                       .status = operation_.has_flag(kAcknowledgeFlag) ? StatusCode::unacknowledged
+                                                                       : StatusCode::ok,
+                       .mode = operation_.mode,
+                       .fencing_token = engine_.get_stored_token(binding.get_lock(engine_))});
   } else {
     report_outcome(failure);
     end_deferral(binding, *conversion);
@@ -206,8 +206,8 @@ Result<LockStateReply> OperationExecutor::get_lock_state() {
   const bool is_deferred = conversion != nullptr && conversion->deferred_operation != nullptr &&
                            !is_local_conversion(*conversion);
   const LockRecord& record = engine_.get_lock_record(get_lock());
-  return LockStateReply{record.fencing_token, get_application_mode(index), record.is_persistent,
-                        record.request != 0 || is_deferred};
+  return LockStateReply{engine_.get_stored_token(get_lock()), get_application_mode(index),
+                        record.is_persistent, record.request != 0 || is_deferred};
 }
 
 // No write depends on a mode that the application has not received, so this needs no barrier.

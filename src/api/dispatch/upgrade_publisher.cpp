@@ -18,7 +18,7 @@ namespace interlock::detail {
   port.upgrade_key = key;
   const Handle handle = make_handle(client.bindings[index].generation, index);
   offers_.emplace(key, Offer{&port, handle});
-  grant.fencing_token = engine_.get_lock_record(lock).fencing_token;
+  grant.fencing_token = engine_.get_stored_token(lock);
   port.get_upgrade_slot().offer_upgrade(handle);
 }
 

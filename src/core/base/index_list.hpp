@@ -30,6 +30,12 @@ class IndexList {
     return next == front_ ? 0 : next;
   }
 
+  // These two also take what converts to a PoolIndex.
+  void push_back(Pool<Record>& pool, PoolIndex index) {
+    push_back(pool, ResolvedIndex<Record>(index));
+  }
+  void erase(Pool<Record>& pool, PoolIndex index) { erase(pool, ResolvedIndex<Record>(index)); }
+
   void push_back(Pool<Record>& pool, ResolvedIndex<Record> index) {
     if (is_empty()) {
       pool[index].links = {index, index};

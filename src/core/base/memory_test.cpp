@@ -8,6 +8,7 @@
 
 #include "base/byte_queue.hpp"
 #include "base/name_table.hpp"
+#include "base/sparse_array.hpp"
 
 namespace interlock {
 namespace {
@@ -171,6 +172,19 @@ TEST_F(PoolTrimTest, LimitsOnePassToItsBudget) {
   run_trim_passes(pool_, 20);
   EXPECT_LT(get_resident_fraction(), 1);
   EXPECT_GT(get_resident_fraction(), 0.6);
+}
+
+TEST(SparseArrayTest, KeepsValuesThroughTrimming) {
+  SparseArray<std::uint64_t> array;
+  EXPECT_EQ(array.exchange_element(5, 1), 0U);
+  EXPECT_EQ(array.exchange_element(kBurstSize, 2), 0U);
+  EXPECT_EQ(array.exchange_element(5, 0), 1U);
+  run_trim_passes(array, 3);
+  EXPECT_EQ(array.get_element(5), 0U);
+  EXPECT_EQ(array.get_element(2 * kBurstSize), 0U);
+  EXPECT_EQ(array.exchange_element(kBurstSize, 3), 2U);
+  EXPECT_EQ(array.exchange_element(5, 4), 0U);
+  EXPECT_EQ(array.get_element(5), 4U);
 }
 
 TEST(NameTableTrimTest, FindsRemainingNamesAfterShrinking) {

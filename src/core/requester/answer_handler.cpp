@@ -178,9 +178,9 @@ void AnswerHandler::handle_bound(MemberId sender, const BoundMessage& message) {
 // The condition is that under which MasterLink::send_restore() includes the value.
 void AnswerHandler::share_restored_value(PoolIndex lock) {
   const LockRecord& record = table_[lock];
-  if (record.held_mode > Mode::CR && table_.get_value(record.value)) {
+  if (record.held_mode > Mode::CR && table_.get_value(lock)) {
     while (const auto waiter = value_waiters_.extract(std::string(record.name.get_view()))) {
-      end_value_wait(waiter.mapped(), table_.get_value(record.value));
+      end_value_wait(waiter.mapped(), table_.get_value(lock));
     }
   }
 }

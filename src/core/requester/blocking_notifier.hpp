@@ -31,7 +31,7 @@ class BlockingNotifier {
             return;
           }
           context_.emit_event(
-              {record.notice_context, record.notice_queue},
+              table_.get_notice_target(lock),
               {.type = EventType::blocking, .mode = mode, .lock = table_.get_lock_id(lock)});
         });
   }

@@ -18,7 +18,7 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
   for (std::size_t position = 0; position < count;) {
     boost::container::static_vector<std::pair<PoolIndex, std::uint64_t>, kInsertionBatchSize> batch;
     for (; position < count && batch.size() < batch.capacity(); ++position) {
-      if (const LockIndex lock = resolve_record_id(locks_, recent_locks_[position]); lock != 0) {
+      if (const PoolIndex lock = recent_locks_[position]) {
         batch.emplace_back(lock, HashedName(locks_[lock].name.get_view()).hash);
         first_locks_.prefetch_slot(batch.back().second);
       }
@@ -31,7 +31,6 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
 }
 
 void LockNameIndex::insert_lock(PoolIndex lock, std::uint64_t name_hash) {
-  locks_[lock].is_name_indexed = true;
   if (first_locks_.find_first(name_hash) == 0) {
     return first_locks_.insert(name_hash, lock);
   }

@@ -11,23 +11,26 @@ namespace interlock {
 // Most locks end within milliseconds, and indexing one costs a cache miss. So a lock waits in a
 // queue until kMaxRecentCount later ones exist, or until a search.
 //
-// Invariant: each lock is in exactly one of recent_locks_, first_locks_ and duplicates_. It is in
-// the first unless it has is_name_indexed.
+// Invariant: each lock is in exactly one of recent_locks_, first_locks_ and duplicates_.
 //
 // A search takes time in proportion to its results, and any other call O(1). Not thread-safe.
 class LockNameIndex {
  public:
   explicit LockNameIndex(Pool<LockRecord>& locks) : locks_(locks) {}
 
-  // Needs a lock that has its name and generation.
+  // Needs a lock that has its name, and the generation after that of the previous one.
   void add_lock(LockIndex lock) {
     if (recent_locks_.size() == kMaxRecentCount) [[unlikely]] {
       index_oldest_locks(kMaxRecentCount / 4);
     }
-    recent_locks_.push_back(make_record_id<LockId>(locks_, lock));
+    recent_locks_.push_back(lock);
+    last_generation_ = locks_[lock].generation;
   }
   void remove_lock(LockIndex lock) {
-    if (locks_[lock].is_name_indexed) [[unlikely]] {
+    const std::size_t age = (last_generation_ - locks_[lock].generation) & kMaxGeneration;
+    if (age < recent_locks_.size() && recent_locks_.rbegin()[age] == lock) [[likely]] {
+      recent_locks_.rbegin()[age] = 0;
+    } else {
       erase_lock(lock);
     }
   }
@@ -71,8 +74,9 @@ class LockNameIndex {
   void erase_lock(PoolIndex lock);
 
   Pool<LockRecord>& locks_;
-  std::vector<LockId> recent_locks_;  // Oldest first. Includes locks that have ended.
-  SegmentedIndex first_locks_;        // At most one for each name hash.
+  std::vector<PoolIndex> recent_locks_;  // In the order of generations. 0 for one that has ended.
+  std::uint32_t last_generation_ = 0;
+  SegmentedIndex first_locks_;  // At most one for each name hash.
   Pool<Duplicate> duplicates_;
   SegmentedIndex duplicate_lists_;  // The front of each list, by name hash.
   SegmentedIndex duplicates_by_lock_;

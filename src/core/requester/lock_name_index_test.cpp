@@ -19,12 +19,13 @@ TEST(LockNameIndexTest, FindsEachLockOfANameOnce) {
     LockNameIndex index(locks);
     std::vector<PoolIndex> live_locks;
     std::map<std::string, std::multiset<PoolIndex>> expected_locks;
+    std::uint32_t generation = kMaxGeneration - 10'000;  // It wraps around.
     std::mt19937 random(search_interval);
     for (std::uint32_t step = 1; step <= 60'000; ++step) {
       const std::string name = std::to_string(random() % (random() % 4 == 0 ? 3 : 4000));
       if (live_locks.empty() || random() % 100 < (step < 30'000 ? 55 : 45)) {
         const PoolIndex lock = live_locks.emplace_back(locks.allocate());
-        locks[lock].generation = step;
+        locks[lock].generation = ++generation;
         names.assign(locks[lock].name, name);
         index.add_lock(lock);
         expected_locks[name].insert(lock);

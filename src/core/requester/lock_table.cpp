@@ -10,7 +10,12 @@ constexpr Duration kMinAnswerTimeout = std::chrono::milliseconds(20);
 constexpr Duration kTryLockAnswerTimeout = std::chrono::milliseconds(250);
 
 std::uint32_t get_wrapping_milliseconds(MonotonicTime time) {
-  return time.time_since_epoch() / std::chrono::milliseconds(1);
+  return time.time_since_epoch() / std::chrono::milliseconds(1) % RequestOrGrantTime::kTimeModulus;
+}
+
+bool is_application_write_lock(const LockRecord& record) {
+  return record.owner == LockOwner::application &&
+         is_at_least(record.held_mode.value_or(Mode::NL), Mode::CW);
 }
 
 }  // namespace
@@ -19,6 +24,7 @@ LockIndex LockTable::create_lock(std::string_view name) {
   const LockIndex lock = locks_.resolve_index(locks_.allocate());
   LockRecord& record = locks_[lock];
   record.generation = ++last_generation_ & kMaxGeneration;
+  record.inline_token = 0;
   names_.assign(record.name, name);
   name_index_.add_lock(lock);
   return lock;
@@ -28,10 +34,11 @@ void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolInde
   LockRecord& record = locks_[lock];
   record.owner = check_transition(record.owner, LockOwner::application);
   ++application_lock_count_;
+  write_lock_count_ += is_application_write_lock(record) ? 1 : 0;
   record.notice_context = request.notice_target.context;
-  record.notice_queue = request.notice_target.queue;
+  set_notice_queue(lock, request.notice_target.queue);
   create_request(lock, request.mode, request.options, request.target);
-  record.transaction = transaction;
+  set_transaction(lock, transaction);
   if (transaction != 0) {
     transactions_.add_lock(lock);
   }
@@ -44,18 +51,21 @@ void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolInde
   wait_index_.remove_lock(lock);
   transactions_.remove_lock(lock);
   ++locks_[lock].version;
-  locks_[lock].transaction = transaction;
+  set_transaction(lock, transaction);
   locks_[lock].is_attached = transaction != 0;
   transactions_.add_lock(lock);
   wait_index_.add_lock(lock);
 }
 
-void LockTable::record_held_mode(LockRecord& record, Mode mode) const {
+void LockTable::record_held_mode(LockRecord& record, Mode mode) {
   if (record.held_mode != mode) {
     record.binding.notified_modes = 0;
   }
+  write_lock_count_ -= is_application_write_lock(record) ? 1 : 0;
   record.held_mode = mode;
-  record.grant_time_ms = get_wrapping_milliseconds(context_.now);
+  write_lock_count_ += is_application_write_lock(record) ? 1 : 0;
+  (record.request != 0 ? requests_[record.request].grant_time_ms_ : record.request.word_) =
+      get_wrapping_milliseconds(context_.now);
 }
 
 void LockTable::set_held_mode(LockIndex lock, Mode mode) {
@@ -95,21 +105,36 @@ void LockTable::mark_released(LockIndex lock, PoolIndex acknowledgement) {
   INTERLOCK_CHECK(record.request == 0, "lock={} request={}", lock, record.request);
   wait_index_.remove_lock(lock);
   transactions_.remove_lock(lock);
-  record.transaction = 0;
+  set_transaction(lock, 0);
   if (record.owner == LockOwner::application) {
     --application_lock_count_;
+    write_lock_count_ -= is_application_write_lock(record) ? 1 : 0;
     context_.observer->handle_lock_end(record.notice_context);
   }
   record.owner = check_transition(record.owner, LockOwner::none);
   record.acknowledgement = acknowledgement;
 }
 
+void LockTable::mark_abandoned(PoolIndex lock) {
+  set_attachment(lock, 0);
+  set_deferred_down_conversion(lock, false);
+  update_extension(lock, [this](LockExtension& extension) {
+    values_.clear(extension.staged_value);
+    extension.has_staged_value = false;
+  });
+  set_notice_queue(lock, 0);
+  context_.observer->handle_lock_end(std::exchange(locks_[lock].notice_context, nullptr));
+}
+
 void LockTable::destroy_lock(LockIndex lock) {
   LockRecord& record = locks_[lock];
-  INTERLOCK_CHECK(record.owner == LockOwner::none && record.revocable_grant == 0,
-                  "lock={} revocable_grant={}", lock, record.revocable_grant);
-  values_.clear(record.value);
-  values_.clear(record.staged_value);
+  INTERLOCK_CHECK(record.owner == LockOwner::none && get_extension(lock).revocable_grant == 0,
+                  "lock={} revocable_grant={}", lock, get_extension(lock).revocable_grant);
+  if (record.has_extension) {
+    values_.clear(extensions_[record.queue_or_extension].value);
+    values_.clear(extensions_[record.queue_or_extension].staged_value);
+    extensions_.free(record.queue_or_extension);
+  }
   name_index_.remove_lock(lock);
   names_.clear(record.name);
   locks_.free(lock);
@@ -129,7 +154,8 @@ RequestRecord& LockTable::create_request(LockIndex lock, Mode mode, const Reques
   INTERLOCK_CHECK(record.owner == LockOwner::application && record.request == 0, "lock={}", lock);
   const ResolvedIndex<RequestRecord> index = requests_.resolve_index(requests_.allocate());
   RequestRecord& request = requests_[index];
-  record.request = index;
+  request.grant_time_ms_ =
+      std::exchange(record.request.word_, RequestOrGrantTime::kTimeModulus + index);
   unqueued_requests_.push_back(requests_, index);
 
   const bool has_zero_timeout = options.timeout == Duration::zero();
@@ -199,7 +225,7 @@ void LockTable::set_request_state(LockIndex lock, RequestState state) {
 
 void LockTable::end_request(LockIndex lock, bool is_granted) {
   LockRecord& record = locks_[lock];
-  const ResolvedIndex<RequestRecord> index = requests_.resolve_index(record.request);
+  const ResolvedIndex<RequestRecord> index = requests_.resolve_index(PoolIndex{record.request});
   RequestRecord& request = requests_[index];
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
@@ -217,7 +243,8 @@ void LockTable::end_request(LockIndex lock, bool is_granted) {
     record_held_mode(record, request.request.mode);
     record.is_persistent = record.is_persistent || request.request.has_flag(kPersistent);
   }
-  requests_.free(std::exchange(record.request, 0));
+  record.request.word_ = request.grant_time_ms_;
+  requests_.free(index);
   ++record.version;
   if (record.transaction != 0) {
     transactions_.add_lock(lock);
@@ -242,26 +269,42 @@ bool LockTable::is_cancelled(LockIndex lock) const {
 }
 
 [[gnu::noinline]] void LockTable::stage_value(PoolIndex lock, const ValueField& field) {
-  values_.assign(locks_[lock].staged_value, field);
-  locks_[lock].has_staged_value = true;
+  update_extension(lock, [&](LockExtension& extension) {
+    values_.assign(extension.staged_value, field);
+    extension.has_staged_value = true;
+  });
 }
 
 void LockTable::commit_staged_value(LockIndex lock) {
-  LockRecord& record = locks_[lock];
-  if (record.has_staged_value) {
-    values_.clear(record.value);
-    std::swap(record.value, record.staged_value);
-    record.has_staged_value = false;
-    record.has_unsent_value = true;
+  if (get_extension(lock).has_staged_value) {
+    LockExtension& extension = extensions_[locks_[lock].queue_or_extension];
+    values_.clear(extension.value);
+    std::swap(extension.value, extension.staged_value);
+    extension.has_staged_value = false;
+    extension.has_unsent_value = true;
   }
 }
 
 std::optional<ValueField> LockTable::take_unsent_value(LockIndex lock) {
-  if (!locks_[lock].has_unsent_value) {
+  if (!get_extension(lock).has_unsent_value) {
     return std::nullopt;
   }
-  locks_[lock].has_unsent_value = false;
-  return std::optional<ValueField>(std::in_place, get_value(locks_[lock].value));
+  update_extension(lock, [](LockExtension& extension) { extension.has_unsent_value = false; });
+  return std::optional<ValueField>(std::in_place, get_value(lock));
+}
+
+bool LockTable::has_owned_write_lock() const {
+  std::uint32_t count = write_lock_count_;
+  const auto subtract_unowned_lock = [&](PoolIndex lock) {
+    count -= is_application_write_lock(locks_[lock]) && !is_owned(lock) ? 1 : 0;
+  };
+  transactions_.get_records().visit_all([&](PoolIndex index) {
+    if (const TransactionRecord& transaction = transactions_[index]; transaction.is_ended) {
+      transaction.active_locks.visit_all(locks_, subtract_unowned_lock);
+      transaction.granted_locks.visit_all(locks_, subtract_unowned_lock);
+    }
+  });
+  return count != 0;
 }
 
 LockIndex LockTable::find_lock(LockId id) const {
@@ -301,8 +344,11 @@ LockDescription LockTable::describe_lock(PoolIndex lock) const {
     description.master = get_node(record.binding.get_master());
   }
   if (record.held_mode) {
-    description.hold_age =
-        std::chrono::milliseconds(get_wrapping_milliseconds(context_.now) - record.grant_time_ms);
+    constexpr std::uint64_t kModulus = RequestOrGrantTime::kTimeModulus;
+    const std::uint32_t grant_time_ms =
+        record.request != 0 ? get_request(lock).grant_time_ms_ : record.request.word_;
+    description.hold_age = std::chrono::milliseconds(
+        (get_wrapping_milliseconds(context_.now) + kModulus - grant_time_ms) % kModulus);
   }
   if (record.request != 0) {
     const RequestRecord& request = get_request(lock);
@@ -321,6 +367,8 @@ void LockTable::destroy_transaction(PoolIndex transaction) {
 
 void LockTable::trim_memory(TrimBudget& budget) {
   locks_.trim_memory(budget);
+  transaction_tokens_.trim_memory(budget);
+  extensions_.trim_memory(budget);
   requests_.trim_memory(budget);
   transactions_.records_.trim_memory(budget);
   transactions_.name_index_.trim_memory(budget);

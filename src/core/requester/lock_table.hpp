@@ -1,6 +1,7 @@
 // This node's locks and requests. Sends no message and emits no event.
 #pragma once
 
+#include "base/sparse_array.hpp"
 #include "requester/lock_name_index.hpp"
 #include "requester/wait_index.hpp"
 
@@ -28,7 +29,13 @@ class LockTable {
   // `transaction` may be 0.
   void set_attachment(PoolIndex lock, PoolIndex transaction);
   void set_held_mode(LockIndex lock, Mode mode);
-  void set_fencing_token(LockIndex lock, FencingToken token) { locks_[lock].fencing_token = token; }
+  void set_fencing_token(LockIndex lock, FencingToken token) {
+    if (locks_[lock].transaction != 0) {
+      transaction_tokens_.exchange_element(lock, token);
+    } else if (locks_[lock].owner != LockOwner::none) {
+      locks_[lock].inline_token = token;
+    }
+  }
   void set_deferred_down_conversion(PoolIndex lock, bool has_deferred_down_conversion);
   void mark_blocking(PoolIndex lock, ModeMask blocked_modes);
   // Returns false if the application has already had a notice that covers `blocked_mode`.
@@ -36,15 +43,7 @@ class LockTable {
   // Every lock ends here. Needs a lock without a request.
   void mark_released(LockIndex lock, PoolIndex acknowledgement);
   // The lock stays held, but loses its transaction, its staged value and its application's handle.
-  void mark_abandoned(PoolIndex lock) {
-    set_attachment(lock, 0);
-    set_deferred_down_conversion(lock, false);
-    LockRecord& record = locks_[lock];
-    values_.clear(record.staged_value);
-    record.has_staged_value = false;
-    record.notice_queue = 0;
-    context_.observer->handle_lock_end(std::exchange(record.notice_context, nullptr));
-  }
+  void mark_abandoned(PoolIndex lock);
   void set_persistence(PoolIndex lock, bool is_persistent) {
     locks_[lock].is_persistent = is_persistent;
   }
@@ -69,29 +68,63 @@ class LockTable {
   // Needs get_next_timeout() != kNever.
   PoolIndex get_next_timeout_lock() const { return timeouts_.begin()->lock; }
 
-  ValueField get_value(StoredValue value) const { return values_.get_field(value); }
+  // The committed value.
+  ValueField get_value(LockIndex lock) const {
+    return values_.get_field(get_extension(lock).value);
+  }
+  // The staged value, if the lock has one.
+  ValueField get_latest_value(LockIndex lock) const {
+    const LockExtension& extension = get_extension(lock);
+    return values_.get_field(extension.has_staged_value ? extension.staged_value : extension.value);
+  }
   void set_value(LockIndex lock, const ValueField& field) {
-    values_.assign(locks_[lock].value, field);
+    if (field || locks_[lock].has_extension) {
+      update_extension(lock,
+                       [&](LockExtension& extension) { values_.assign(extension.value, field); });
+    }
   }
   void stage_value(PoolIndex lock, const ValueField& field);
   void commit_staged_value(LockIndex lock);
   // While the flag is cleared, commit_staged_value() leaves the staged value alone.
-  void set_staged_flag(PoolIndex lock, bool is_set) { locks_[lock].has_staged_value = is_set; }
+  void set_staged_flag(PoolIndex lock, bool is_set) {
+    update_extension(lock, [&](LockExtension& extension) { extension.has_staged_value = is_set; });
+  }
   // Returns the committed value, unless an earlier call has.
   std::optional<ValueField> take_unsent_value(LockIndex lock);
 
   MasterBinding& get_binding(LockIndex lock, WriteAccess<class MasterLink> /*access*/) {
     return locks_[lock].binding;
   }
-  PoolIndex& get_grant_index(PoolIndex lock, WriteAccess<class RevocableGrants> /*access*/) {
-    return locks_[lock].revocable_grant;
+  void set_grant_index(LockIndex lock, PoolIndex grant,
+                       WriteAccess<class RevocableGrants> /*access*/) {
+    update_extension(lock, [&](LockExtension& extension) { extension.revocable_grant = grant; });
   }
 
   const LockRecord& operator[](LockIndex lock) const { return locks_[lock]; }
+  // Returns an empty one for a lock that has none.
+  const LockExtension& get_extension(LockIndex lock) const {
+    static constexpr LockExtension kEmptyExtension;
+    return locks_[lock].has_extension ? extensions_[locks_[lock].queue_or_extension]
+                                      : kEmptyExtension;
+  }
+  EventTarget get_notice_target(LockIndex lock) const {
+    const LockRecord& record = locks_[lock];
+    return {record.notice_context,
+            record.has_extension ? get_extension(lock).notice_queue : record.queue_or_extension};
+  }
   LockId get_lock_id(LockIndex lock) const { return make_record_id<LockId>(locks_, lock); }
+  // Returns the token for PW or EX, whether held or permitted by a revocable grant. A released lock
+  // has none.
+  FencingToken get_stored_token(LockIndex lock) const {
+    const LockRecord& record = locks_[lock];
+    if (record.transaction != 0) {
+      return transaction_tokens_.get_element(lock);
+    }
+    return record.owner != LockOwner::none ? record.inline_token : 0;
+  }
   // Returns 0 unless the lock holds PW or EX.
   FencingToken get_fencing_token(PoolIndex lock) const {
-    return locks_[lock].held_mode >= Mode::PW ? locks_[lock].fencing_token : 0;
+    return locks_[lock].held_mode >= Mode::PW ? get_stored_token(lock) : 0;
   }
   // Returns the mode that the application holds. It has given up a mode whose down-conversion is
   // deferred, so the waiters for that mode do not depend on its transaction.
@@ -99,7 +132,7 @@ class LockTable {
     const LockRecord& record = locks_[lock];
     return record.has_deferred_down_conversion
                ? context_.observer->find_unconfirmed_mode(record.notice_context)
-               : record.held_mode;
+               : std::optional<Mode>(record.held_mode);
   }
   bool is_prepared(LockIndex lock) const {
     const LockRecord& record = locks_[lock];
@@ -145,6 +178,9 @@ class LockTable {
   const Pool<LockRecord>& get_locks() const { return locks_; }
   // The locks that are held or pending. An ended one keeps its record until its master answers.
   std::uint32_t get_application_lock_count() const { return application_lock_count_; }
+  // Whether a lock that is_owned() holds CW or a higher mode. Reads only the transactions, and the
+  // remaining locks of those that have ended.
+  bool has_owned_write_lock() const;
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   // The requests that no master has queued yet, oldest first.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
@@ -160,12 +196,43 @@ class LockTable {
   // Needs a lock that is in no list of a transaction.
   RequestRecord& create_request(LockIndex lock, Mode mode, const RequestOptions& options,
                                 EventTarget target);
-  void record_held_mode(LockRecord& record, Mode mode) const;
+  void record_held_mode(LockRecord& record, Mode mode);
+  // Needs a lock that is in no list of a transaction. `transaction` may be 0.
+  void set_transaction(LockIndex lock, PoolIndex transaction) {
+    LockRecord& record = locks_[lock];
+    if ((record.transaction != 0) != (transaction != 0)) {
+      record.inline_token =
+          transaction_tokens_.exchange_element(lock, transaction != 0 ? record.inline_token : 0);
+    }
+    record.transaction = transaction;
+  }
+  void set_notice_queue(LockIndex lock, std::uint32_t queue) {
+    LockRecord& record = locks_[lock];
+    (record.has_extension ? extensions_[record.queue_or_extension].notice_queue
+                          : record.queue_or_extension) = queue;
+  }
+  void update_extension(LockIndex lock, auto&& update) {
+    LockRecord& record = locks_[lock];
+    if (!record.has_extension) {
+      const PoolIndex index = extensions_.allocate();
+      extensions_[index].notice_queue = std::exchange(record.queue_or_extension, index);
+      record.has_extension = true;
+    }
+    LockExtension& extension = extensions_[record.queue_or_extension];
+    update(extension);
+    record.has_extension = !extension.is_empty();
+    if (!record.has_extension) {
+      extensions_.free(std::exchange(record.queue_or_extension, extension.notice_queue));
+    }
+  }
   void set_deadline(RequestRecord& request, MonotonicTime deadline);
 
   const NodeContext& context_;
   Pool<LockRecord> locks_;
   std::uint32_t application_lock_count_ = 0;
+  std::uint32_t write_lock_count_ = 0;            // Those of them that hold CW or a higher mode.
+  SparseArray<FencingToken> transaction_tokens_;  // Of the locks that have a transaction.
+  Pool<LockExtension> extensions_;
   Pool<RequestRecord> requests_;
   NameStore names_;
   LockNameIndex name_index_{locks_};

@@ -360,7 +360,7 @@ Status Requester::request_conversion_behind_writes(LockId id, Mode mode,
 Status Requester::revert_conversion(LockId id, Mode mode, const RequestOptions& options,
                                     EventTarget target) {
   const PoolIndex lock = table_.find_lock(id);
-  if (lock == 0 || !table_[lock].has_staged_value || !can_write_value(mode)) {
+  if (lock == 0 || !table_.get_extension(lock).has_staged_value || !can_write_value(mode)) {
     return request_conversion(id, mode, options, target);
   }
   table_.set_staged_flag(lock, false);
@@ -375,7 +375,7 @@ void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& opti
   if (grants_.is_usable(lock, GrantKind::upgrade_right) &&
       !adds_persistence(table_[lock], options)) {
     if (table_[lock].held_mode == Mode::PW) {
-      table_.set_fencing_token(lock, table_[lock].fencing_token + 1);  // The master reserved it.
+      table_.set_fencing_token(lock, table_.get_stored_token(lock) + 1);  // The master reserved it.
     }
     table_.set_held_mode(lock, completer_.choose_granted_mode(lock, mode));
     completer_.report_local_conversion(lock, target);
@@ -507,9 +507,7 @@ Result<ValueBlock> Requester::get_value(LockId id) const {
   if (lock == 0 || !table_[lock].held_mode) {
     return lock == 0 ? make_unknown_lock_error(id) : make_lock_error(id, "has not been granted");
   }
-  const LockRecord& record = table_[lock];
-  return make_value_block(
-      table_.get_value(record.has_staged_value ? record.staged_value : record.value));
+  return make_value_block(table_.get_latest_value(lock));
 }
 
 Status Requester::set_value(LockId id, std::string_view bytes) {
@@ -637,15 +635,13 @@ void Requester::stop_requests() {
 }
 
 bool Requester::holds_write_lock() const {
-  bool has_write_lock = link_.get_publisher().has_logged_locks();
-  table_.get_locks().visit_all([&](PoolIndex lock) {
-    const Mode mode = table_[lock].held_mode.value_or(Mode::NL);
-    has_write_lock = has_write_lock || (is_at_least(mode, Mode::CW) && table_.is_owned(lock));
-  });
-  return has_write_lock;
+  return link_.get_publisher().has_logged_locks() || table_.has_owned_write_lock();
 }
 
 bool Requester::has_writing_client() const {
+  if (!link_.get_publisher().has_logged_locks()) {  // Then no lock is an orphan.
+    return table_.has_owned_write_lock();
+  }
   bool has_writer = false;
   table_.get_locks().visit_all([&](PoolIndex lock) {
     has_writer = has_writer || (is_at_least(table_[lock].held_mode.value_or(Mode::NL), Mode::CW) &&

@@ -35,8 +35,9 @@ MonotonicTime get_first_deadline(const auto& queue) {
   }
   ++count;
   const PoolIndex lock = named_locks_[key] = table_.create_lock(name.bytes);
-  table_.get_grant_index(lock, {}) = grants_.allocate();
-  get_grant(lock) = {.kind = kind, .state = GrantState::requested, .key = key, .mode = mode};
+  table_.set_grant_index(lock, grants_.allocate(), {});
+  get_grant(lock) = {
+      .kind = kind, .state = GrantState::requested, .lock = lock, .key = key, .mode = mode};
   schedule_expiry(lock, is_delegation ? delegation_expiries_ : prefetch_expiries_,
                   is_delegation ? policy_.delegation_lifetime : kPrefetchLifetime);
   return lock;
@@ -75,10 +76,10 @@ PoolIndex RevocableGrants::claim_reservation(const HashedName& name, Mode mode) 
 [[gnu::noinline]] void RevocableGrants::set_grant(PoolIndex lock, GrantKind kind,
                                                   GrantState state) {
   INTERLOCK_CHECK(table_[lock].owner == LockOwner::application, "lock={}", lock);
-  if (table_[lock].revocable_grant == 0) {
-    table_.get_grant_index(lock, {}) = grants_.allocate();
+  if (table_.get_extension(lock).revocable_grant == 0) {
+    table_.set_grant_index(lock, grants_.allocate(), {});
   }
-  get_grant(lock) = {.kind = kind, .state = state, .start_time = context_.now};
+  get_grant(lock) = {.kind = kind, .state = state, .lock = lock, .start_time = context_.now};
   if (kind == GrantKind::release_right && state == GrantState::requested) {
     schedule_expiry(lock, prefetch_expiries_, kPrefetchLifetime);
   } else if (kind == GrantKind::release_right) {
@@ -102,6 +103,11 @@ bool RevocableGrants::try_share_upgrade_right(PoolIndex lock) {
   return true;
 }
 
+void RevocableGrants::free_grant(PoolIndex lock) {
+  grants_.free(table_.get_extension(lock).revocable_grant);
+  table_.set_grant_index(lock, 0, {});
+}
+
 void RevocableGrants::close_grant(PoolIndex lock) {
   if ((*this)[lock].state == GrantState::closed) {
     return;
@@ -118,19 +124,19 @@ void RevocableGrants::close_grant(PoolIndex lock) {
       grant.is(GrantKind::release_right, GrantState::requested)) {
     grant.state = GrantState::closed;
   } else {
-    grants_.free(std::exchange(table_.get_grant_index(lock, {}), 0));
+    free_grant(lock);
   }
 }
 
 [[gnu::noinline]] void RevocableGrants::erase_grant(PoolIndex lock) {
-  if (table_[lock].revocable_grant != 0) {
+  if (table_.get_extension(lock).revocable_grant != 0) {
     get_grant(lock).is_shared = false;  // The mode of a lock that ends no longer matters.
   }
   close_grant(lock);
-  if (table_[lock].revocable_grant != 0) {
+  if (table_.get_extension(lock).revocable_grant != 0) {
     INTERLOCK_CHECK(get_grant(lock).covered_locks.is_empty(), "lock={}", lock);
     delegation_count_ -= get_grant(lock).kind == GrantKind::delegation ? 1 : 0;
-    grants_.free(std::exchange(table_.get_grant_index(lock, {}), 0));
+    free_grant(lock);
   }
 }
 

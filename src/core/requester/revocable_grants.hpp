@@ -35,6 +35,7 @@ struct RevocableGrant {
   GrantKind kind = GrantKind::none;
   GrantState state = GrantState::closed;
   bool is_shared = false;  // Of an upgrade right: the driver may have used it.
+  PoolIndex lock = 0;
   MonotonicTime deadline = kNever;
   MonotonicTime start_time;  // Of the grant of an application's lock.
   // Of a delegation or a reservation.
@@ -65,7 +66,8 @@ class RevocableGrants {
   // Has GrantKind::none for a lock without one.
   const RevocableGrant& operator[](LockIndex lock) const {
     static const RevocableGrant kNoGrant;
-    return table_[lock].revocable_grant != 0 ? grants_[table_[lock].revocable_grant] : kNoGrant;
+    const PoolIndex grant = table_.get_extension(lock).revocable_grant;
+    return grant != 0 ? grants_[grant] : kNoGrant;
   }
   bool is_usable(PoolIndex lock, GrantKind kind) const {
     return (*this)[lock].is(kind, GrantState::open) && context_.is_lease_valid() &&
@@ -121,6 +123,11 @@ class RevocableGrants {
     get_grant(delegation).blocked_modes |= get_mode_bit(blocked_mode);
   }
 
+  // Calls visit(lock) for each lock that has a grant. `visit` may end grants.
+  void visit_granted_locks(auto&& visit) const {
+    grants_.visit_all([&](PoolIndex grant) { visit(PoolIndex{grants_[grant].lock}); });
+  }
+
   MonotonicTime get_next_deadline() const;
   // Removes the entry of get_next_deadline(). Returns its lock if that must be revoked, or else 0.
   PoolIndex take_expired();
@@ -138,7 +145,10 @@ class RevocableGrants {
   // Entries have one lifetime, so they are in the order of their deadlines.
   using ExpiryQueue = std::deque<std::pair<MonotonicTime, LockId>>;
 
-  RevocableGrant& get_grant(PoolIndex lock) { return grants_[table_[lock].revocable_grant]; }
+  RevocableGrant& get_grant(PoolIndex lock) {
+    return grants_[table_.get_extension(lock).revocable_grant];
+  }
+  void free_grant(PoolIndex lock);
   PoolIndex find_lock(GrantKind kind, const HashedName& name, Mode mode) const;
   void remove_name(PoolIndex lock);
   void schedule_expiry(PoolIndex lock, ExpiryQueue& queue, Duration lifetime);
