@@ -56,9 +56,11 @@ if(INTERLOCK_SANITIZER)
   set(seed_count 400)
 endif()
 target_compile_definitions(simulation_test PRIVATE INTERLOCK_SIMULATOR_SEED_COUNT=${seed_count})
-math(EXPR arbiter_seed_count "${seed_count} / 5")
-target_compile_definitions(voter_protocol_test PRIVATE
-                           INTERLOCK_ARBITER_SEED_COUNT=${arbiter_seed_count})
+if(TARGET voter_protocol_test) # The ThreadSanitizer build omits it.
+  math(EXPR arbiter_seed_count "${seed_count} / 5")
+  target_compile_definitions(voter_protocol_test PRIVATE
+                             INTERLOCK_ARBITER_SEED_COUNT=${arbiter_seed_count})
+endif()
 if(NOT INTERLOCK_SANITIZER) # A sanitizer's own memory dominates the resident size.
   interlock_add_test(engine_memory SOURCES tests/memory_test.cpp LIBRARIES interlock_simulator)
 endif()
