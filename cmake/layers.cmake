@@ -38,7 +38,8 @@ declare_component(shared_storage protocol)
 declare_component(disk config metrics persistent posix protocol shared_storage transport)
 declare_component(device config persistent posix protocol shared_storage)
 declare_component(voter arbiter config metrics posix protocol shared_storage transport)
-declare_component(backends config device disk shared_storage voter)
+declare_component(rbd config persistent posix protocol shared_storage)
+declare_component(backends config device disk rbd shared_storage voter)
 declare_component(admin backends config deadlock disk engine lock membership metrics posix protocol
                   recovery shared_storage transport voter)
 
@@ -58,8 +59,8 @@ declare_component(sqlite storage)
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)
 declare_component(server admin config lock posix runtime)
-declare_component(cli admin arbiter backends cluster config disk membership posix protocol
-                  runtime server voter)
+declare_component(cli admin arbiter backends cluster config disk membership posix protocol rbd
+                  runtime server shared_storage voter)
 
 # System headers that src/core may not include, and the file that maps the pools' memory.
 set(io_header_pattern "sys/.*|netinet/.*|spdlog/.*|fcntl.h|netdb.h|poll.h|pthread.h|unistd.h")

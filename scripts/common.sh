@@ -29,6 +29,19 @@ install_packages() {
     apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
+# Executes the running script again on the storage $1, with the arguments that follow.
+execute_with_storage() {
+  case ${1-} in
+    image) exec "$0" "${@:2}" ;;
+    rbd)
+      install_packages ceph >&2
+      exec /usr/bin/python3 "$root/tools/local_ceph.py" "$0" "${@:2}"
+      ;;
+  esac
+  printf '%s: --storage must be image or rbd, not %q\n' "$0" "${1-}" >&2
+  exit 2
+}
+
 # Makes new build directories use ccache, with results that do not depend on the checkout's path.
 enable_compiler_cache() {
   export CCACHE_DIR=$cache_directory/ccache CCACHE_MAXSIZE=10G CCACHE_BASEDIR=$root \

@@ -11,6 +11,11 @@ interlock_add_test(storage_conformance LIBRARIES interlock_backends interlock_cl
                    SOURCES conformance_checks.cpp conformance_test.cpp)
 add_dependencies(storage_conformance_test interlock_unfenced)
 
+# tests/test_rbd_storage.py runs it beside a Ceph cluster.
+add_executable(rbd_conformance conformance_checks.cpp rbd_conformance.cpp)
+target_link_libraries(rbd_conformance PRIVATE interlock_backends interlock_cluster GTest::gmock_main)
+add_dependencies(rbd_conformance interlock_cli interlock_rbd_module)
+
 add_executable(durable_write_benchmark durable_write_benchmark.cpp)
 target_link_libraries(durable_write_benchmark PRIVATE interlock::interlock PkgConfig::libnbd)
 

@@ -12,10 +12,10 @@ import traceback
 
 from sqlite_checks import (atomicity, differential, growth, kill_campaign, list_append, read_faults,
                            sale, sale_audit)
+from sqlite_checks.clusters import create_check_cluster
 from sqlite_checks.lock_faults import FAULTS, LockFaults
 from sqlite_checks.report import Report
 from support.cluster import TOLERANT_TIMING
-from support.fault_cluster import start_fault_cluster
 from support.sqlite import LOCKING_MODES
 
 
@@ -87,7 +87,8 @@ def run_check(options, seed):
         return kill_campaign.run_campaign(seed, options.nodes, options.faults, options.mode)
     if options.command == "io-faults":
         return atomicity.check_atomicity(seed, options.nodes, options.rounds, options.mode)
-    with start_fault_cluster(options.nodes, TOLERANT_TIMING) as cluster:
+    with create_check_cluster(options.nodes, TOLERANT_TIMING) as cluster:
+        cluster.start()
         if options.command == "random-sql":
             pattern = options.lock_faults
             return differential.compare_with_stock(

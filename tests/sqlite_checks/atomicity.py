@@ -10,12 +10,11 @@ import reprlib
 import sqlite3
 
 from sqlite_checks.differential import Mismatch, register_functions
+from sqlite_checks.clusters import create_check_cluster
 from sqlite_checks.io_faults import FAULTS, SHARED_FAULTS, IoFaults
 from sqlite_checks.report import Report
 from support.cluster import TOLERANT_TIMING
-from support.fault_cluster import create_fault_cluster
 from support.sqlite import connect_uri, get_local_uri, get_mode_parameter, get_uri
-from support.sqlite_fixtures import set_disk_size
 
 DISK_SIZE_MIB = 8
 SHARED_NAMES = ("first", "second")
@@ -179,8 +178,8 @@ def check_atomicity(seed, node_count, round_count, mode):
     with IoFaults() as faults:
         for index, changed_names in zip(range(round_count), itertools.cycle(CHANGED_NAMES)):
             choices = random.Random(f"atomicity {seed} {index}")
-            with create_fault_cluster(node_count, TOLERANT_TIMING) as cluster:
-                set_disk_size(cluster, f"{DISK_SIZE_MIB}MiB")
+            with create_check_cluster(node_count, TOLERANT_TIMING,
+                                      f"{DISK_SIZE_MIB}MiB") as cluster:
                 try:
                     with Round(cluster.start(), choices, mode, changed_names, faults,
                                report) as current_round:

@@ -13,10 +13,10 @@ import sys
 import time
 
 from sqlite_checks import sale
+from sqlite_checks.clusters import create_check_cluster
 from sqlite_checks.report import Report
 from sqlite_checks.sale_audit import audit_sale
 from support.cluster import REPOSITORY
-from support.fault_cluster import create_fault_cluster
 from support.waiting import TIMEOUT, wait_until
 
 # A server is a node and its sellers. "evict" is a pause that lasts until the node is evicted.
@@ -157,8 +157,8 @@ def send_signals(processes, signal_number):
 def run_campaign(seed, node_count, fault_count, mode):
     """Injects FAULTS in turn, and repeats each until it hits a commit."""
     report = Report()
-    with create_fault_cluster(node_count) as cluster, contextlib.ExitStack() as stack:
-        cluster.write_settings(f'[disk]\naddress = "{cluster.addresses[0]}"\nsize = "64GiB"\n')
+    with (create_check_cluster(node_count, disk_size="64GiB") as cluster,
+          contextlib.ExitStack() as stack):
         cluster.start()
         sale.create_databases(cluster.get_socket_file(0))
         campaign = Campaign(cluster, seed, mode)

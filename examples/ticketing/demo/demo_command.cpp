@@ -110,6 +110,7 @@ CommandRunner define_demo_command(CLI::App& command) {
       ->check(CLI::IsMember(list_scenarios()))
       ->capture_default_str();
   add_skip_flags(command, options->demo.skips_row_locks, options->demo.skips_recovery);
+  add_ceph_config_option(command, options->demo.ceph_config_file);
   add_json_flag(command, options->is_json);
   return [options] { return run_demo_command(*options); };
 }

@@ -48,9 +48,11 @@ class Demo {
   Demo(const DemoOptions& options, const Sale::Printer& print_line)
       : options_(options),
         print_line_(print_line),
-        config_(
-            require_value(interlock::prepare_local_cluster(directory_.get_path(), kServerCount))),
-        disk_(start_disk()),
+        config_(require_value(interlock::prepare_local_cluster(
+            directory_.get_path(), kServerCount,
+            options.ceph_config_file.empty() ? 1 : interlock::kVoterCount,
+            options.ceph_config_file))),
+        services_(start_services()),
         sale_({directory_.get_path(), options.skips_row_locks, options.skips_recovery,
                list_faults(options.scenario)},
               signals_, print_line) {}
@@ -75,8 +77,10 @@ class Demo {
     sale_.run_for(options_.duration / 3);
     sale_.stop_servers();
     print_line_("the servers have left; auditing the disk against the buyers' confirmations");
-    const interlock::ChildProcess confirmation = require_value(interlock::start_image_confirmation(
-        get_config_file(), directory_.get_path() / "confirm-image.log"));
+    if (!config_.has_voters()) {
+      services_.push_back(require_value(interlock::start_image_confirmation(
+          get_config_file(), directory_.get_path() / "confirm-image.log")));
+    }
     interlock::Node node = require_value(interlock::Node::open(get_config_file(), 0));
     return {sale_.get_statistics(), audit_disk(node, sale_.get_confirmed_bookings())};
   }
@@ -86,9 +90,14 @@ class Demo {
     return interlock::get_config_file(directory_.get_path());
   }
 
-  interlock::ChildProcess start_disk() const {
-    return require_value(
-        interlock::start_disk(get_config_file(), directory_.get_path() / "disk.log"));
+  std::vector<interlock::ChildProcess> start_services() const {
+    if (config_.has_voters()) {
+      return require_value(interlock::start_voters(get_config_file(), directory_.get_path()));
+    }
+    std::vector<interlock::ChildProcess> services;
+    services.push_back(require_value(
+        interlock::start_disk(get_config_file(), directory_.get_path() / "disk.log")));
+    return services;
   }
 
   void trigger_fault(interlock::NodeId node, const Booking& booking) {
@@ -128,13 +137,16 @@ class Demo {
       sale_.get_server(node).send_signal(SIGKILL);
       sale_.get_server(node).mark_unavailable();
     }
-    disk_.send_signal(SIGKILL);
-    disk_.stop();
-    print_line_("FAULT: every server and the disk service are killed");
+    for (interlock::ChildProcess& service : services_) {
+      service.send_signal(SIGKILL);
+      service.stop();
+    }
+    print_line_(fmt::format("FAULT: every server and {} are killed",
+                            config_.has_voters() ? "every voter" : "the disk service"));
   }
 
   void restart_everything() {
-    disk_ = start_disk();
+    services_ = start_services();
     sale_.run_until_all_ready();
   }
 
@@ -166,7 +178,7 @@ class Demo {
   // Declared before the processes, so that it is removed after they have ended.
   const interlock::posix::TemporaryDirectory directory_;
   const interlock::ClusterConfig config_;
-  interlock::ChildProcess disk_;
+  std::vector<interlock::ChildProcess> services_;
   Sale sale_;
 };
 
@@ -174,6 +186,11 @@ class Demo {
 
 interlock::Result<DemoResult> run_demo(const DemoOptions& options,
                                        const Sale::Printer& print_line) {
+  if (options.scenario == Scenario::restore && !options.ceph_config_file.empty()) {
+    return interlock::Status(
+        interlock::StatusCode::invalid_argument,
+        "--scenario restore needs an image file, and so excludes --ceph-config");
+  }
   try {
     return Demo(options, print_line).run_scenario();
   } catch (const StatusError& error) {

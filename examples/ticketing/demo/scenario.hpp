@@ -20,6 +20,7 @@ struct DemoOptions {
   interlock::Duration duration = std::chrono::seconds(9);  // Of the sale between the faults.
   bool skips_row_locks = false;
   bool skips_recovery = false;
+  std::filesystem::path ceph_config_file;  // Empty for an image file.
 };
 
 struct DemoResult {

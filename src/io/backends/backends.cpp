@@ -5,22 +5,26 @@
 #include "device/device_file.hpp"
 #include "device/device_store.hpp"
 #include "disk/image_backend.hpp"
+#include "rbd/rbd_module.hpp"
 #include "voter/quorum_arbiter.hpp"
 
 namespace interlock::backends {
 
-Status format_data_store(const ClusterConfig& config) {
+Status format_data_store(const ClusterConfig& config) try {
   switch (config.disk.backend) {
     case DiskBackend::san:
     case DiskBackend::local:
       return device::format_device_file(config);
     case DiskBackend::rbd:
-      return {StatusCode::invalid_argument, "this build has no data store for disk.backend = rbd"};
+      rbd::load_module().create_image(config, [](rbd::AreaAccess& /*areas*/) {});
+      return {};
     case DiskBackend::image:
       break;
   }
   return {StatusCode::invalid_argument,
           "`interlock disk` formats an image file at its first start"};
+} catch (const std::invalid_argument& error) {
+  return {StatusCode::invalid_argument, error.what()};
 }
 
 std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config) {
@@ -29,10 +33,11 @@ std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& 
     case DiskBackend::local:
       return device::open_device_store(config);
     case DiskBackend::rbd:
+      return rbd::load_module().open_store(config);
     case DiskBackend::image:
       break;
   }
-  throw std::invalid_argument("this build has no data store for the value of disk.backend");
+  throw std::invalid_argument("disk.backend = image has no separate data store");
 }
 
 std::unique_ptr<shared_storage::Arbiter> open_arbiter(

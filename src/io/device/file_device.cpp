@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/retry_cause.hpp"
+#include "base/status_macros.hpp"
 #include "posix/files.hpp"
 #include "posix/signals.hpp"
 #include "protocol/validation.hpp"
@@ -96,18 +97,12 @@ Duration FileDevice::get_oldest_operation_age() const {
 
 Status FileDevice::submit_operation(Operation operation, bool changes_area) {
   const std::uint64_t size = operation.read_buffer.size() + operation.written_bytes.size();
-  if (operation.offset > area_size_ || size > area_size_ - operation.offset) {
-    return {StatusCode::invalid_argument,
-            fmt::format("{} bytes at offset {} are outside the disk, which has {} bytes", size,
-                        operation.offset, area_size_)};
-  }
+  INTERLOCK_RETURN_IF_ERROR(shared_storage::validate_operation(
+      operation.offset, size, area_size_, changes_area && get_incarnation_number(member_) == 0));
   if (fence_ == nullptr && (operation.offset | size) % kLogBlockSize != 0) {
     return {StatusCode::invalid_argument,
             fmt::format("offset = {} and size = {} must be multiples of {}", operation.offset, size,
                         kLogBlockSize)};
-  }
-  if (changes_area && get_incarnation_number(member_) == 0) {
-    return {StatusCode::invalid_argument, "an observer can only read the disk"};
   }
   const std::lock_guard lock(mutex_);
   if (is_stopping_) {  // Only a callback can submit during the destructor.

@@ -7,7 +7,6 @@
 
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
-#include "disk/image_metadata.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -20,22 +19,6 @@ constexpr std::size_t kMarkerOffset = kDataOffset - kMarker.size();
 Status make_backup_error(const std::filesystem::path& name, std::string_view cause) {
   return {StatusCode::invalid_argument,
           fmt::format("backup {}: {}", escape_bytes(name.native()), cause)};
-}
-
-// A backup has two equal copies of the metadata, so either gives the sizes.
-Result<ImageMetadata> decode_backup_header(std::string_view header,
-                                           const std::filesystem::path& name) {
-  if (header.size() < kDataOffset) {
-    return make_backup_error(name, "it is too short for an image");
-  }
-  Result<ImageMetadata> metadata = decode_metadata(header);
-  if (metadata.get_status().get_code() == StatusCode::io_error) {
-    metadata = decode_metadata(header.substr(kMetadataCopySize));
-  }
-  if (!metadata.is_ok()) {
-    return make_backup_error(name, metadata.get_status().get_message());
-  }
-  return metadata;
 }
 
 // Copies the body that follows `header`. Returns the checksum line of both.
@@ -64,6 +47,22 @@ Result<std::string> copy_body(std::string_view header, const StreamReader& read_
 }
 
 }  // namespace
+
+// A backup has two equal copies of the metadata, so either gives the sizes.
+Result<ImageMetadata> decode_backup_header(std::string_view header,
+                                           const std::filesystem::path& name) {
+  if (header.size() < kDataOffset) {
+    return make_backup_error(name, "it is too short for an image");
+  }
+  Result<ImageMetadata> metadata = decode_metadata(header);
+  if (metadata.get_status().get_code() == StatusCode::io_error) {
+    metadata = decode_metadata(header.substr(kMetadataCopySize));
+  }
+  if (!metadata.is_ok()) {
+    return make_backup_error(name, metadata.get_status().get_message());
+  }
+  return metadata;
+}
 
 Result<std::uint64_t> encode_backup(const StreamReader& read_image,
                                     const StreamWriter& write_backup,

@@ -143,6 +143,7 @@ Status DiskImage::start_accepted_run(const PreviousImage& previous,
   }
   metadata.history.acceptance_run_id = metadata.history.run_id;
   metadata.is_flushed = false;
+  metadata.is_migrated = false;
   return start_run(std::move(metadata));
 }
 
@@ -207,6 +208,11 @@ Status DiskImage::open_file(FormatPolicy policy) {
 }
 
 Status DiskImage::verify_history() const {
+  if (get_metadata().is_migrated && !options_.permits_migrated_image) {
+    return make_image_error(StatusCode::invalid_argument, options_.file,
+                            "`interlock migrate` has moved it to voters and Ceph. If that command "
+                            "was interrupted, repeat it");
+  }
   const ImageHistory& history = get_metadata().history;
   if (!history.contains_position(position_, recorded_position_)) {
     return make_refusal(StatusCode::invalid_argument,

@@ -20,8 +20,9 @@ struct ImageOptions {
   std::string cluster_id;
   std::uint64_t data_size = 0;
   std::filesystem::path state_file;
-  std::string address;                // At which the image is served.
-  std::filesystem::path config_file;  // Named in refusals.
+  std::string address;                  // At which the image is served.
+  std::filesystem::path config_file;    // Named in refusals.
+  bool permits_migrated_image = false;  // For the repetition of a migration.
   // The next two are for an acceptance. An error of `verify_log` ends it before any change.
   bool should_discard_log = false;
   std::function<Status(const LogPlacement&, const BodyReader&)> verify_log;

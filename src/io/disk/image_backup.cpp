@@ -7,7 +7,6 @@
 #include <map>
 
 #include "base/status_macros.hpp"
-#include "disk/backup_format.hpp"
 #include "disk/blocking_read.hpp"
 #include "disk/log_verification.hpp"
 #include "posix/files.hpp"
@@ -90,29 +89,6 @@ Result<std::uint64_t> stream_backup(const StreamReader& read_image, const LogPla
   return data_size;
 }
 
-// Returns whether the backup had a checksum.
-Result<bool> copy_backup(const std::filesystem::path& backup_file, FileOwner owner,
-                         PartialFile& copy) {
-  const auto close_file = [](std::FILE* file) { std::fclose(file); };
-  const std::unique_ptr<std::FILE, decltype(close_file)> backup(
-      backup_file == kStandardStreamName ? ::fdopen(::dup(STDIN_FILENO), "r")
-                                         : std::fopen(backup_file.c_str(), "re"));
-  if (!backup) {
-    return posix::make_file_error("open", backup_file);
-  }
-  const auto read_backup = [&](std::size_t size) -> Result<std::string> {
-    std::string bytes(size, '\0');
-    bytes.resize(std::fread(bytes.data(), 1, size, backup.get()));
-    if (std::ferror(backup.get()) != 0) {
-      return posix::make_file_error("read", backup_file);
-    }
-    return bytes;
-  };
-  INTERLOCK_RETURN_IF_ERROR(copy.create_file(owner));
-  return decode_backup(read_backup, std::bind_front(&PartialFile::append_bytes, &copy),
-                       backup_file);
-}
-
 // Also follows a link whose target is missing.
 std::filesystem::path resolve_links(std::filesystem::path path) {
   while (is_symlink(path = weakly_canonical(path))) {
@@ -122,6 +98,26 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
 }
 
 }  // namespace
+
+Result<bool> read_backup(const std::filesystem::path& backup_file,
+                         const StreamWriter& write_image) {
+  const auto close_file = [](std::FILE* file) { std::fclose(file); };
+  const std::unique_ptr<std::FILE, decltype(close_file)> backup(
+      backup_file == kStandardStreamName ? ::fdopen(::dup(STDIN_FILENO), "r")
+                                         : std::fopen(backup_file.c_str(), "re"));
+  if (!backup) {
+    return posix::make_file_error("open", backup_file);
+  }
+  const auto read_bytes = [&](std::size_t size) -> Result<std::string> {
+    std::string bytes(size, '\0');
+    bytes.resize(std::fread(bytes.data(), 1, size, backup.get()));
+    if (std::ferror(backup.get()) != 0) {
+      return posix::make_file_error("read", backup_file);
+    }
+    return bytes;
+  };
+  return decode_backup(read_bytes, write_image, backup_file);
+}
 
 Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     std::span<const ImagePosition> node_positions,
@@ -153,6 +149,11 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
     }
     return bytes;
   };
+  return write_backup(read_image, placement, backup_file);
+}
+
+Result<std::uint64_t> write_backup(const StreamReader& read_image, const LogPlacement& placement,
+                                   const std::filesystem::path& backup_file) {
   if (backup_file == kStandardStreamName) {
     return stream_backup(read_image, placement);
   }
@@ -182,7 +183,9 @@ Result<RestoreResult> restore_backup(const ImageOptions& options,
     INTERLOCK_RETURN_IF_ERROR(existing_image.lock_file(target));
   }
   PartialFile copy(target);
-  const Result<bool> is_verified = copy_backup(backup_file, owner, copy);
+  INTERLOCK_RETURN_IF_ERROR(copy.create_file(owner));
+  const Result<bool> is_verified =
+      read_backup(backup_file, std::bind_front(&PartialFile::append_bytes, &copy));
   INTERLOCK_RETURN_IF_ERROR(is_verified.get_status());
   INTERLOCK_RETURN_IF_ERROR(copy.finish_writing());
   if (!has_image && exists(target)) {  // A service has started meanwhile.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/cluster_config.hpp"
+#include "disk/backup_format.hpp"
 #include "disk/disk_image.hpp"
 #include "disk/partial_file.hpp"
 
@@ -21,6 +22,13 @@ Result<std::uint64_t> create_backup(const ClusterConfig& config,
                                     std::span<const ImagePosition> node_positions,
                                     const std::filesystem::path& backup_file,
                                     const Status& survey_verdict = {});
+
+// The same for the image of `read_image`, whose first call may set `placement`.
+Result<std::uint64_t> write_backup(const StreamReader& read_image, const LogPlacement& placement,
+                                   const std::filesystem::path& backup_file);
+
+// As decode_backup(), from a file.
+Result<bool> read_backup(const std::filesystem::path& backup_file, const StreamWriter& write_image);
 
 struct RestoreResult {
   std::filesystem::path replaced_file;  // The new path of the previous image, or empty.

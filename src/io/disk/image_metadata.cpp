@@ -64,7 +64,7 @@ Result<ImageMetadata> decode_metadata(std::string_view bytes) {
                  encode(defaults.relocation_run_id) + encode(defaults.is_flushed);
     }
     if (envelope.version < 3) {
-      payload += encode(LogPlacement{});
+      payload += encode(LogPlacement{}) + encode(false);
     }
     auto metadata = decode<ImageMetadata>(payload);
     if (metadata.fences.size() != kMaxNodeCount) {

@@ -52,6 +52,7 @@ struct ImageMetadata {
   bool is_flushed = false;  // The latest run ended with a successful flush.
   // Format version 2 ends here.
   LogPlacement log;
+  bool is_migrated = false;  // Another storage has taken over. Only an acceptance resets it.
 };
 
 // Returns the size of what follows kDataOffset: the user data, and the log's slots.

@@ -1,5 +1,7 @@
 #include "shared_storage/data_device.hpp"
 
+#include <fmt/core.h>
+
 #include <memory>
 
 namespace interlock::shared_storage {
@@ -40,6 +42,18 @@ Status start_log_transfer(DataDevice& device, LogRequest& request,
 }
 
 }  // namespace
+
+Status validate_operation(std::uint64_t offset, std::uint64_t size, std::uint64_t area_size,
+                          bool is_change_by_observer) {
+  if (offset > area_size || size > area_size - offset) {
+    return {StatusCode::invalid_argument,
+            fmt::format("{} bytes at offset {} are outside the disk, which has {} bytes", size,
+                        offset, area_size)};
+  }
+  return is_change_by_observer
+             ? Status(StatusCode::invalid_argument, "an observer can only read the disk")
+             : Status();
+}
 
 void submit_log_request(DataDevice& device, LogRequest request,
                         std::function<void(LogReply)> callback) {

@@ -63,6 +63,10 @@ class DataDevice {
   virtual Duration get_oldest_operation_age() const = 0;
 };
 
+// Returns the error of an operation that a device must refuse at once, or ok.
+Status validate_operation(std::uint64_t offset, std::uint64_t size, std::uint64_t area_size,
+                          bool is_change_by_observer);
+
 // Runs `request` on `device`, which is open on Area::log. `callback` runs once, on any thread.
 void submit_log_request(DataDevice& device, LogRequest request,
                         std::function<void(LogReply)> callback);

@@ -5,7 +5,7 @@ target_compile_definitions(interlock_command_line PRIVATE INTERLOCK_VERSION="${P
 
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
 add_executable(interlock_cli acceptance_survey.cpp accepted_record.cpp external_commands.cpp
-                             operator_support.cpp ${command_sources})
+                             operator_support.cpp rbd_backup.cpp ${command_sources})
 set_target_properties(interlock_cli PROPERTIES OUTPUT_NAME interlock)
 # CLI11 and JSON take about 15 s in each translation unit. See journal/test-time.md.
 if(NOT DEFINED CMAKE_UNITY_BUILD)

@@ -6,7 +6,8 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
-#include "cli/command.hpp"
+#include "cli/operator_support.hpp"
+#include "cli/rbd_backup.hpp"
 #include "disk/image_backup.hpp"
 #include "disk/log_verification.hpp"
 #include "disk/service_launcher.hpp"
@@ -16,6 +17,12 @@ namespace interlock::cli {
 namespace {
 
 using disk::FileOwner;
+
+constexpr const char* kUnverifiedBackupNotice =
+    "The backup has no checksum, so its data was not verified.\n";
+constexpr const char* kDiscardedLogNotice =
+    "Discarded the lock log, and so every persistent lock. Resolve or lock again each prepared "
+    "transaction before other work starts.\n";
 
 struct AcceptanceOptions {
   std::filesystem::path config_file;
@@ -80,7 +87,7 @@ Status restore_image(const disk::ImageOptions& image, const std::string& backup_
       disk::restore_backup(image, backup_file, owner, edit_metadata);
   INTERLOCK_RETURN_IF_ERROR(result.get_status());
   if (!result->is_verified) {
-    fmt::print("The backup has no checksum, so its data was not verified.\n");
+    fmt::print(kUnverifiedBackupNotice);
   }
   if (!result->replaced_file.empty()) {
     fmt::print("Renamed the previous image to {}.\n", escape_bytes(result->replaced_file.native()));
@@ -88,9 +95,24 @@ Status restore_image(const disk::ImageOptions& image, const std::string& backup_
   return {};
 }
 
+Status restore_rbd_image(const ClusterConfig& config, const AcceptanceOptions& options) {
+  const Result<bool> is_verified = restore_rbd_backup(
+      config, *options.backup_file, options.highest_token, options.should_discard_log);
+  INTERLOCK_RETURN_IF_ERROR(is_verified.get_status());
+  fmt::print(
+      "{}{}The RBD image {} has the backup's data, and every earlier incarnation is fenced.\n",
+      *is_verified ? "" : kUnverifiedBackupNotice,
+      options.should_discard_log ? kDiscardedLogNotice : "", escape_bytes(config.disk.rbd_image));
+  return {};
+}
+
 Status run_acceptance(const AcceptanceOptions& options) {
   const Result<ClusterConfig> config = load_config(options.config_file);
   INTERLOCK_RETURN_IF_ERROR(config.get_status());
+  if (config->disk.backend == DiskBackend::rbd && options.backup_file) {
+    return restore_rbd_image(*config, options);
+  }
+  INTERLOCK_RETURN_IF_ERROR(require_image_backend(*config));
   const Result<AcceptanceSurvey> survey =
       survey_before_acceptance(*config, options.highest_token.has_value());
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
@@ -112,9 +134,7 @@ Status run_acceptance(const AcceptanceOptions& options) {
       options.backup_file ? restore_image(image, *options.backup_file, owner, edit_metadata)
                           : disk::DiskImage::accept(image, options.should_format, edit_metadata));
   if (options.should_discard_log) {
-    fmt::print(
-        "Discarded the lock log, and so every persistent lock. Resolve or lock again each prepared "
-        "transaction before other work starts.\n");
+    fmt::print(kDiscardedLogNotice);
   }
   fmt::print(
       "{} is now the cluster's image, and every earlier incarnation is fenced. Start the disk "

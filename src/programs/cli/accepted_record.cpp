@@ -7,6 +7,7 @@
 #include "membership/record_changes.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/fencing_clock.hpp"
+#include "voter/voter_status.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -206,6 +207,39 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
 } catch (const ProtocolError& error) {
   return {StatusCode::invalid_argument,
           fmt::format("the image's membership record is invalid: {}", error.what())};
+}
+
+Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& metadata,
+                    Duration timeout) {
+  std::vector<MemberId> fences;
+  visit_nodes(~NodeMask{0},
+              [&](NodeId node) { fences.push_back(make_member_id(node, metadata.fences[node])); });
+  return voter::found_voters(config,
+                             {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
+                             std::move(fences), timeout);
+}
+
+Result<VoterResetSurvey> survey_before_voter_reset(const ClusterConfig& config,
+                                                   std::optional<FencingToken> highest_token) {
+  Result<AcceptanceSurvey> survey = survey_before_acceptance(config, /*has_highest_token=*/true);
+  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  const admin::StoredRecord& newest = survey->newest_record;
+  if (newest.revision == 0 && !highest_token) {
+    return Status(StatusCode::invalid_argument,
+                  "no running node has a copy of the membership record; give `--highest-token` the "
+                  "highest fencing token that your storage has seen");
+  }
+  survey->highest_sequence = newest.revision;
+  return VoterResetSurvey{
+      *survey, std::max(highest_token.value_or(0),
+                        FencingToken{newest.record.epoch} << FencingClock::kCounterBitCount)};
+}
+
+Status reset_voter_states(const ClusterConfig& config, const VoterResetSurvey& survey,
+                          disk::ImageMetadata metadata, Duration timeout) {
+  INTERLOCK_RETURN_IF_ERROR(end_incarnations(config, survey.nodes, survey.highest_token,
+                                             {.is_replaced_in_place = true}, metadata));
+  return found_voters(config, metadata, timeout);
 }
 
 }  // namespace interlock::cli

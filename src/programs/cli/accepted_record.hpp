@@ -17,4 +17,21 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
                         std::optional<FencingToken> highest_token,
                         const disk::PreviousImage& previous, disk::ImageMetadata& metadata);
 
+// Gives voters without a state the record and the fences of `metadata`.
+Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& metadata,
+                    Duration timeout);
+
+struct VoterResetSurvey {
+  AcceptanceSurvey nodes;
+  FencingToken highest_token = 0;
+};
+
+// Fails unless a running node or `highest_token` bounds the issued fencing tokens.
+Result<VoterResetSurvey> survey_before_voter_reset(const ClusterConfig& config,
+                                                   std::optional<FencingToken> highest_token);
+
+// Founds the voters with the result of end_incarnations() on `metadata`.
+Status reset_voter_states(const ClusterConfig& config, const VoterResetSurvey& survey,
+                          disk::ImageMetadata metadata, Duration timeout);
+
 }  // namespace interlock::cli

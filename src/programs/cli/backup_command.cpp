@@ -7,7 +7,8 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/acceptance_survey.hpp"
-#include "cli/command.hpp"
+#include "cli/operator_support.hpp"
+#include "cli/rbd_backup.hpp"
 #include "disk/image_backup.hpp"
 
 namespace interlock::cli {
@@ -46,6 +47,17 @@ Status verify_awaited_nodes(NodeMask nodes) {
                   admin::format_nodes(nodes))};
 }
 
+Result<std::uint64_t> create_image_backup(const ClusterConfig& config,
+                                          const BackupOptions& options) {
+  INTERLOCK_RETURN_IF_ERROR(require_image_backend(config));
+  const Result<BackupSurvey> survey =
+      wait_for_nodes(config, options.confirms_image ? Duration::zero() : kVoucherTimeout);
+  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  return disk::create_backup(
+      config, survey->positions, options.backup_file,
+      verify_awaited_nodes(options.confirms_image ? 0 : survey->awaited_nodes));
+}
+
 Status run_backup(const BackupOptions& options) {
   const bool is_streamed = options.backup_file == disk::kStandardStreamName;
   if (is_streamed && ::isatty(STDOUT_FILENO) == 1) {
@@ -54,12 +66,9 @@ Status run_backup(const BackupOptions& options) {
   }
   const Result<ClusterConfig> config = load_config(options.config_file);
   INTERLOCK_RETURN_IF_ERROR(config.get_status());
-  const Result<BackupSurvey> survey =
-      wait_for_nodes(*config, options.confirms_image ? Duration::zero() : kVoucherTimeout);
-  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
-  const Result<std::uint64_t> data_size =
-      disk::create_backup(*config, survey->positions, options.backup_file,
-                          verify_awaited_nodes(options.confirms_image ? 0 : survey->awaited_nodes));
+  const Result<std::uint64_t> data_size = config->disk.backend == DiskBackend::rbd
+                                              ? create_rbd_backup(*config, options.backup_file)
+                                              : create_image_backup(*config, options);
   if (data_size.is_ok() && !is_streamed) {
     fmt::print("Wrote a snapshot of {} bytes of data to {}.\n", *data_size,
                escape_bytes(options.backup_file));

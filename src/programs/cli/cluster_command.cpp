@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::size_t node_count = 0;
   std::size_t voter_count = 1;
   std::string directory;
+  std::filesystem::path ceph_config_file;
 };
 
 // Returns whether the node's socket answers INFO with member_count members and no rebuild.
@@ -150,7 +151,9 @@ Status run_cluster(const ClusterOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   const std::filesystem::path directory = std::filesystem::current_path() / options.directory;
   Result<ClusterConfig> config =
-      prepare_local_cluster(directory, options.node_count, options.voter_count);
+      prepare_local_cluster(directory, options.node_count,
+                            options.ceph_config_file.empty() ? options.voter_count : kVoterCount,
+                            options.ceph_config_file);
   if (!config.is_ok()) {
     return config.get_status();
   }
@@ -188,6 +191,7 @@ CommandRunner define_cluster_command(CLI::App& command) {
                   "directory that was used before restarts the same cluster")
       ->type_name("DIR")
       ->required();
+  add_ceph_config_option(command, options->ceph_config_file);
   return [options] { return report_status(run_cluster(*options)); };
 }
 

@@ -27,6 +27,14 @@ void add_config_option(CLI::App& command, std::filesystem::path& config_file) {
       ->default_str(config_file);
 }
 
+void add_ceph_config_option(CLI::App& command, std::filesystem::path& ceph_config_file) {
+  command
+      .add_option("--ceph-config", ceph_config_file,
+                  "Use three voters, and the pool `interlock` of the Ceph with this ceph.conf")
+      ->type_name("FILE")
+      ->envname("INTERLOCK_CEPH_CONFIG");
+}
+
 void add_json_flag(CLI::App& command, bool& is_json) {
   command.add_flag("--json", is_json, "Print the report as JSON");
 }

@@ -53,6 +53,8 @@ struct CommandRegistration {
 // Adds the option --config FILE. Its default is $INTERLOCK_CONFIG, else
 // /etc/interlock/cluster.toml.
 void add_config_option(CLI::App& command, std::filesystem::path& config_file);
+// Adds the option --ceph-config FILE of a local cluster. Its default is $INTERLOCK_CEPH_CONFIG.
+void add_ceph_config_option(CLI::App& command, std::filesystem::path& ceph_config_file);
 // Adds the flag --json.
 void add_json_flag(CLI::App& command, bool& is_json);
 

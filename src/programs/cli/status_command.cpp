@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "cli/operator_support.hpp"
 #include "membership/event_text.hpp"
+#include "rbd/rbd_module.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -152,8 +153,19 @@ Json make_findings_json(const std::vector<Finding>& findings) {
   return list;
 }
 
-Json make_status_json(const ClusterConfig& config, const Survey& survey) {
-  const Diagnosis diagnosis = diagnose_cluster(survey);
+void diagnose_ceph(const ClusterConfig& config, Duration timeout, Diagnosis& diagnosis) try {
+  for (const std::string& message : rbd::load_module().list_problems(config, timeout)) {
+    diagnosis.problems.push_back({"redundancy_lost", 0, "Ceph reports: " + escape_bytes(message)});
+  }
+} catch (const std::exception& error) {
+  diagnosis.problems.push_back({"ceph_unusable", 0, error.what()});
+}
+
+Json make_status_json(const ClusterConfig& config, const Survey& survey, Duration timeout) {
+  Diagnosis diagnosis = diagnose_cluster(survey);
+  if (config.disk.backend == DiskBackend::rbd) {
+    diagnose_ceph(config, timeout, diagnosis);
+  }
   const MembershipRecord& record = survey.newest.record;
   const bool has_record = survey.newest.revision != 0;
   Json status = make_coverage_json(survey);
@@ -210,7 +222,8 @@ CommandRunner define_status_command(CLI::App& command) {
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     client.survey_cluster_and_voters();
     client.wait_for_disk_reconnections();
-    const Json status = make_status_json(client.get_config(), client.get_survey());
+    const Json status =
+        make_status_json(client.get_config(), client.get_survey(), options->get_timeout());
     print_report(*options, status, format_status);
     return status["is_healthy"] == true ? kExitSuccess : kExitFailure;
   });

@@ -94,7 +94,8 @@ std::filesystem::path get_config_file(const std::filesystem::path& directory) {
 }
 
 Result<ClusterConfig> prepare_local_cluster(const std::filesystem::path& directory,
-                                            std::size_t node_count, std::size_t voter_count) {
+                                            std::size_t node_count, std::size_t voter_count,
+                                            const std::filesystem::path& ceph_config_file) {
   const std::filesystem::path config_file = get_config_file(directory);
   if (std::error_code error; std::filesystem::exists(config_file, error)) {
     return reopen_local_cluster(config_file, node_count, voter_count);
@@ -102,6 +103,12 @@ Result<ClusterConfig> prepare_local_cluster(const std::filesystem::path& directo
   Result<ClusterConfig> config = make_local_config(directory, node_count, voter_count);
   if (!config.is_ok()) {
     return config;
+  }
+  if (!ceph_config_file.empty()) {
+    config->disk = {.backend = DiskBackend::rbd,
+                    .rbd_pool = "interlock",
+                    .rbd_image = config->cluster_id,
+                    .ceph_config_file = absolute(ceph_config_file)};
   }
   if (const Status status = create_config_files(*config, config_file); !status.is_ok()) {
     return Status(StatusCode::invalid_argument, status.get_message());

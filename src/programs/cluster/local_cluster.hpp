@@ -17,9 +17,11 @@ std::filesystem::path get_config_file(const std::filesystem::path& directory);
 
 // Creates `directory`, its configuration and its key. If the configuration exists, loads it, and
 // fails unless it has node_count nodes and voter_count voters. Keep the result while the cluster
-// runs: it holds the reservation of the ports.
+// runs: it holds the reservation of the ports. With `ceph_config_file`, a new cluster with voters
+// gets an RBD image in the pool `interlock`.
 Result<ClusterConfig> prepare_local_cluster(const std::filesystem::path& directory,
-                                            std::size_t node_count, std::size_t voter_count = 1);
+                                            std::size_t node_count, std::size_t voter_count = 1,
+                                            const std::filesystem::path& ceph_config_file = {});
 
 // Runs `interlock disk`, and returns once it serves. `log_file` is as in SpawnOptions.
 Result<ChildProcess> start_disk(const std::filesystem::path& config_file,

@@ -1,0 +1,127 @@
+#include "rbd/ceph_connection.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/text.hpp"
+
+namespace interlock::rbd {
+namespace {
+
+constexpr int kReplicatedPoolType = 1;
+constexpr int kMinPoolSize = 3;
+constexpr int kMinWriteSize = 2;
+
+// Whether each replica of the rule is in another bucket above the OSDs.
+bool separates_hosts(const nlohmann::json& rule) {
+  return std::ranges::any_of(rule.at("steps"), [](const nlohmann::json& step) {
+    return step.at("op").get<std::string>().starts_with("choose") && step.at("type") != "osd" &&
+           step.at("num") == 0;
+  });
+}
+
+}  // namespace
+
+std::int64_t require_success(std::int64_t result, std::string_view action) {
+  if (result >= 0) {
+    return result;
+  }
+  const auto error = static_cast<int>(-result);
+  const std::string message =
+      fmt::format("Ceph: cannot {}: {}", action, std::generic_category().message(error));
+  if (error == kBlocklistedError) {
+    throw BlocklistedError(message);
+  }
+  if (error == ENOENT || error == EPERM || error == EACCES || error == EINVAL) {
+    throw std::invalid_argument(message);
+  }
+  throw std::runtime_error(message);
+}
+
+CephConnection::CephConnection(const DiskConfig& config, Duration monitor_timeout)
+    : pool_name_(config.rbd_pool) {
+  rados_t cluster = nullptr;
+  require_success(rados_create(&cluster, config.ceph_user.c_str()), "create a client");
+  cluster_.reset(cluster);
+  const std::filesystem::path& file = config.ceph_config_file;
+  require_success(rados_conf_read_file(cluster, file.empty() ? nullptr : file.c_str()),
+                  "read disk.ceph_config_file, or its default");
+  const auto set_option = [cluster](const char* name, const std::string& value) {
+    require_success(rados_conf_set(cluster, name, value.c_str()), fmt::format("set {}", name));
+  };
+  if (!config.ceph_keyring_file.empty()) {
+    set_option("keyring", config.ceph_keyring_file);
+  }
+  const std::string seconds =
+      std::to_string(std::chrono::ceil<std::chrono::seconds>(monitor_timeout).count());
+  set_option("client_mount_timeout", seconds);
+  set_option("rados_mon_op_timeout", seconds);
+  set_option("rados_osd_op_timeout", "0");
+  set_option("rbd_cache", "false");
+  set_option("rbd_non_blocking_aio", "true");
+  set_option("rbd_read_from_replica_policy", "default");
+  set_option("log_to_stderr", "false");
+  set_option("err_to_stderr", "false");
+  require_success(rados_connect(cluster),
+                  fmt::format("connect as disk.ceph_user = {}", escape_bytes(config.ceph_user)));
+  rados_ioctx_t pool = nullptr;
+  require_success(rados_ioctx_create(cluster, pool_name_.c_str(), &pool),
+                  fmt::format("open disk.rbd_pool = {}", escape_bytes(pool_name_)));
+  pool_.reset(pool);
+  rados_set_pool_full_try(pool);  // Otherwise a write to a full pool would wait for ever.
+}
+
+std::string CephConnection::get_address() const {
+  char* address = nullptr;
+  require_success(rados_getaddrs(get_cluster(), &address), "read the client's address");
+  const std::unique_ptr<char, decltype(&std::free)> owner(address, std::free);
+  return address;
+}
+
+nlohmann::json CephConnection::run_monitor_command(std::string_view prefix) const {
+  const std::string command = nlohmann::json{{"prefix", prefix}, {"format", "json"}}.dump();
+  const char* text = command.c_str();
+  char* output = nullptr;
+  std::size_t output_size = 0;
+  const int result =
+      rados_mon_command(get_cluster(), &text, 1, "", 0, &output, &output_size, nullptr, nullptr);
+  const std::unique_ptr<char, decltype(&rados_buffer_free)> owner(output, rados_buffer_free);
+  require_success(result, fmt::format("run `{}`", prefix));
+  return nlohmann::json::parse(std::string_view(output, output_size));
+}
+
+void CephConnection::run_map_barrier() const {
+  require_success(rados_wait_for_latest_osdmap(get_cluster()), "get the latest OSD map");
+}
+
+void CephConnection::verify_pool() const {
+  const auto require_setting = [this](bool condition, std::string_view requirement) {
+    if (!condition) {
+      throw std::invalid_argument(
+          fmt::format("disk.rbd_pool = {} must {}", escape_bytes(pool_name_), requirement));
+    }
+  };
+  const nlohmann::json map = run_monitor_command("osd dump");
+  const nlohmann::json& pools = map.at("pools");
+  const auto pool = std::ranges::find_if(
+      pools, [this](const nlohmann::json& entry) { return entry.at("pool_name") == pool_name_; });
+  require_setting(pool != pools.end(), "exist");
+  require_setting(pool->at("type") == kReplicatedPoolType, "be a replicated pool");
+  require_setting(pool->at("size") >= kMinPoolSize && pool->at("min_size") >= kMinWriteSize &&
+                      pool->at("min_size") < pool->at("size"),
+                  fmt::format("have size >= {} and {} <= min_size < size, not size = {} and "
+                              "min_size = {}",
+                              kMinPoolSize, kMinWriteSize, pool->at("size").dump(),
+                              pool->at("min_size").dump()));
+  require_setting(pool->at("tiers").empty(), "have no cache tier");
+  require_setting(std::ranges::any_of(run_monitor_command("osd crush rule dump"),
+                                      [&](const nlohmann::json& rule) {
+                                        return rule.at("rule_id") == pool->at("crush_rule") &&
+                                               separates_hosts(rule);
+                                      }),
+                  "have a CRUSH rule that puts each replica on another host");
+}
+
+}  // namespace interlock::rbd

@@ -1,0 +1,46 @@
+// One librados client, which has one address, and its access to the configured pool.
+#pragma once
+
+#include <rados/librados.h>
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "config/cluster_config.hpp"
+
+namespace interlock::rbd {
+
+// The error number of every operation of a blocklisted client.
+inline constexpr int kBlocklistedError = ESHUTDOWN;
+inline constexpr Duration kMonitorTimeout = std::chrono::seconds(10);
+
+struct BlocklistedError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Returns `result` of a call of Ceph unless it is negative. Throws as Module does.
+std::int64_t require_success(std::int64_t result, std::string_view action);
+
+// An operation on an OSD has no timeout, since a write that had timed out could still change the
+// image. Thread-safe. Methods block, and throw as Module does.
+class CephConnection {
+ public:
+  explicit CephConnection(const DiskConfig& config, Duration monitor_timeout = kMonitorTimeout);
+
+  rados_t get_cluster() const { return cluster_.get(); }
+  rados_ioctx_t get_pool() const { return pool_.get(); }
+  std::string get_address() const;
+  nlohmann::json run_monitor_command(std::string_view prefix) const;
+  // Each OSD serves this client's later operations only once it has the current blocklist.
+  void run_map_barrier() const;
+  // Refuses a pool that the loss of one host could stall for good, or roll back.
+  void verify_pool() const;
+
+ private:
+  const std::string pool_name_;
+  std::unique_ptr<void, decltype(&rados_shutdown)> cluster_{nullptr, rados_shutdown};
+  std::unique_ptr<void, decltype(&rados_ioctx_destroy)> pool_{nullptr, rados_ioctx_destroy};
+};
+
+}  // namespace interlock::rbd

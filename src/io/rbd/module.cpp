@@ -1,0 +1,112 @@
+// The entry point of interlock-rbd.so, and the operations of the commands.
+#include <fmt/core.h>
+
+#include <random>
+
+#include "base/text.hpp"
+#include "persistent/log_format.hpp"
+#include "rbd/rbd_image.hpp"
+#include "rbd/rbd_store.hpp"
+
+namespace interlock::rbd {
+namespace {
+
+constexpr auto kReportedChecks = std::to_array<std::string_view>(
+    {"MON_DOWN", "OSD_DOWN", "OSD_FULL", "PG_AVAILABILITY", "PG_DEGRADED", "POOL_FULL"});
+
+std::string append_random_suffix(std::string_view prefix) {
+  std::random_device random;
+  return fmt::format("{}{:08x}{:08x}", prefix, random(), random());
+}
+
+std::vector<std::string> list_images(const CephConnection& connection) {
+  std::vector<rbd_image_spec_t> images(1);
+  std::size_t image_count = images.size();
+  int result = 0;
+  while ((result = rbd_list2(connection.get_pool(), images.data(), &image_count)) == -ERANGE) {
+    images.resize(image_count);
+  }
+  require_success(result, "list the images");
+  std::vector<std::string> names;
+  for (const rbd_image_spec_t& image : std::span(images).first(image_count)) {
+    names.emplace_back(image.name);
+  }
+  rbd_image_spec_list_cleanup(images.data(), image_count);
+  return names;
+}
+
+class RbdModule final : public Module {
+ public:
+  std::unique_ptr<shared_storage::DataStore> open_store(const ClusterConfig& config) override {
+    return open_rbd_store(config);
+  }
+
+  // Each attempt has an image of its own, which the late writes of a killed one cannot reach.
+  void create_image(const ClusterConfig& config, const AreaVisitor& fill_areas) override {
+    const CephConnection connection(config.disk);
+    connection.verify_pool();
+    const std::string& name = config.disk.rbd_image;
+    const std::string partial_prefix = name + ".interlock-partial-";
+    for (const std::string& other_name : list_images(connection)) {
+      if (other_name == name) {
+        throw std::invalid_argument(fmt::format(
+            "disk.rbd_image = {} exists, and is never overwritten", escape_bytes(name)));
+      }
+      if (other_name.starts_with(partial_prefix)) {
+        rbd_remove(connection.get_pool(), other_name.c_str());  // Ceph refuses one that is open.
+      }
+    }
+    const std::string partial_name = append_random_suffix(partial_prefix);
+    RbdImage::create_image(connection, partial_name, config.disk.size);
+    try {
+      RbdImage image(connection, partial_name);
+      image.write_format(config);
+      image.verify_settings(config);
+      image.write_bytes(shared_storage::Area::log, 0, encode_empty_log_headers());
+      fill_areas(image);
+    } catch (const std::exception&) {
+      rbd_remove(connection.get_pool(), partial_name.c_str());
+      throw;
+    }
+    require_success(rbd_rename(connection.get_pool(), partial_name.c_str(), name.c_str()),
+                    "name the new image");
+  }
+
+  void read_snapshot(const ClusterConfig& config, const AreaVisitor& read_areas) override {
+    const CephConnection connection(config.disk);
+    connection.run_map_barrier();
+    const RbdImage image(connection, config.disk.rbd_image);
+    image.verify_settings(config);
+    const std::string name = append_random_suffix("interlock-backup-");
+    require_success(
+        rbd_snap_create(image.get_handle(), name.c_str()),
+        "take a snapshot, which needs an answer from each node that has the image open");
+    const auto remove_snapshot = [&name](void* handle) { rbd_snap_remove(handle, name.c_str()); };
+    const std::unique_ptr<void, decltype(remove_snapshot)> remover(image.get_handle(),
+                                                                   remove_snapshot);
+    RbdImage snapshot(connection, config.disk.rbd_image, name.c_str());
+    read_areas(snapshot);
+  }
+
+  std::vector<std::string> list_problems(const ClusterConfig& config, Duration timeout) override {
+    const CephConnection connection(config.disk, timeout);
+    connection.verify_pool();
+    const nlohmann::json health = connection.run_monitor_command("health");
+    std::vector<std::string> messages;
+    for (const auto& [code, check] : health.at("checks").items()) {
+      if (std::ranges::count(kReportedChecks, code) != 0) {
+        messages.push_back(check.at("summary").at("message"));
+      }
+    }
+    return messages;
+  }
+};
+
+}  // namespace
+
+extern "C" [[gnu::visibility("default")]] Module* interlock_get_rbd_module(const char* version) {
+  static RbdModule module;
+  return std::string_view(version) == INTERLOCK_RELEASE ? &module : nullptr;
+}
+
+}  // namespace interlock::rbd

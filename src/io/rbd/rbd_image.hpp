@@ -1,0 +1,51 @@
+// An open RBD image, and the offsets of both areas in it.
+#pragma once
+
+#include <rbd/librbd.h>
+
+#include "rbd/ceph_connection.hpp"
+#include "rbd/rbd_module.hpp"
+
+namespace interlock::rbd {
+
+inline constexpr std::uint64_t kObjectSize = 4 << 20;
+
+// The log is first, so that the data can grow. They share no object.
+constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
+  return area == shared_storage::Area::log
+             ? 0
+             : (shared_storage::kLogAreaSize + kObjectSize - 1) / kObjectSize * kObjectSize;
+}
+
+// Methods block, and throw as Module does.
+class RbdImage final : public AreaAccess {
+ public:
+  // With `snapshot_name`, it is read-only.
+  RbdImage(const CephConnection& connection, const std::string& name,
+           const char* snapshot_name = nullptr);
+
+  static void create_image(const CephConnection& connection, const std::string& name,
+                           std::uint64_t data_size);
+  // Makes verify_settings() accept the image for this cluster.
+  void write_format(const ClusterConfig& config);
+  // Refuses another cluster's image, and each setting under which a client may cache data.
+  void verify_settings(const ClusterConfig& config) const;
+
+  rbd_image_t get_handle() const { return image_.get(); }
+  // It survives a rename, and no other image has it.
+  std::string get_id() const;
+
+  void read_bytes(shared_storage::Area area, std::uint64_t offset, std::span<char> buffer) override;
+  void write_bytes(shared_storage::Area area, std::uint64_t offset,
+                   std::string_view bytes) override;
+  std::vector<std::uint64_t> list_log_chunks(std::uint64_t chunk_size) override;
+
+ private:
+  void require_setting(bool condition, std::string_view requirement) const;
+  void verify_options() const;
+
+  const std::string name_;
+  std::unique_ptr<void, decltype(&rbd_close)> image_{nullptr, rbd_close};
+};
+
+}  // namespace interlock::rbd

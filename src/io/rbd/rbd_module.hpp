@@ -1,0 +1,53 @@
+// The interface of the module that stores both areas in a Ceph RBD image. Only that module links
+// librbd. See docs/reference/ceph.md.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.hpp"
+#include "shared_storage/data_store.hpp"
+
+namespace interlock::rbd {
+
+// Blocking access to the areas of an image that no node uses, or of a snapshot.
+class AreaAccess {
+ public:
+  virtual ~AreaAccess() = default;
+
+  virtual void read_bytes(shared_storage::Area area, std::uint64_t offset,
+                          std::span<char> buffer) = 0;
+  virtual void write_bytes(shared_storage::Area area, std::uint64_t offset,
+                           std::string_view bytes) = 0;
+  // Returns the ascending indexes of the log's chunks of `chunk_size` that may have been written.
+  virtual std::vector<std::uint64_t> list_log_chunks(std::uint64_t chunk_size) = 0;
+};
+
+// Every method, also of AreaAccess, throws std::invalid_argument for a storage that no retry makes
+// usable, and otherwise std::runtime_error.
+class Module {
+ public:
+  using AreaVisitor = std::function<void(AreaAccess&)>;
+
+  virtual std::unique_ptr<shared_storage::DataStore> open_store(const ClusterConfig& config) = 0;
+  // The image gets its name only once `fill_areas` has returned, so a failed call may be repeated.
+  // Refuses an existing image.
+  virtual void create_image(const ClusterConfig& config, const AreaVisitor& fill_areas) = 0;
+  // The snapshot has one instant of all nodes' writes, and exists only during the call.
+  virtual void read_snapshot(const ClusterConfig& config, const AreaVisitor& read_areas) = 0;
+  // Returns the messages of Ceph's health checks that mean lost redundancy or stalled I/O.
+  virtual std::vector<std::string> list_problems(const ClusterConfig& config, Duration timeout) = 0;
+
+ protected:
+  ~Module() = default;
+};
+
+// The module's only symbol. Returns null unless `version` is the module's release.
+inline constexpr const char* kModuleSymbol = "interlock_get_rbd_module";
+using ModuleGetter = Module* (*)(const char* version);
+
+// Loads lib/interlock/interlock-rbd.so of this installation. Throws std::invalid_argument.
+Module& load_module();
+
+}  // namespace interlock::rbd

@@ -1,0 +1,239 @@
+#include "rbd/rbd_store.hpp"
+
+#include <fmt/core.h>
+
+#include <condition_variable>
+#include <future>
+
+#include "base/check.hpp"
+#include "base/status_macros.hpp"
+#include "posix/signals.hpp"
+#include "rbd/io_queue.hpp"
+#include "rbd/rbd_image.hpp"
+#include "rbd/writer_registry.hpp"
+
+namespace interlock::rbd {
+namespace {
+
+using shared_storage::Area;
+
+constexpr Duration kOpenTimeout = kMonitorTimeout + std::chrono::seconds(2);
+constexpr Duration kCloseTimeout = std::chrono::seconds(2);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+
+class RbdDevice final : public shared_storage::DataDevice {
+ public:
+  RbdDevice(IoQueue& queue, Area area, std::uint64_t area_size, MemberId member)
+      : queue_(queue),
+        area_(area),
+        area_size_(area_size),
+        is_observer_(get_incarnation_number(member) == 0) {}
+  ~RbdDevice() override {
+    is_closing_ = true;
+    queue_.abandon_operations(operations_);
+  }
+
+  Status read(std::uint64_t offset, std::span<std::byte> buffer,
+              CompletionCallback callback) override {
+    return submit_operation(
+        {.offset = offset, .read_buffer = buffer, .callback = std::move(callback)},
+        /*changes_area=*/false);
+  }
+  // Ceph completes a write only once it is durable.
+  Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool /*is_durable*/,
+               CompletionCallback callback) override {
+    const bool is_data = area_ == Area::data;
+    return submit_operation({.offset = is_data ? offset & ~kDiskOwnerFlag : offset,
+                             .bytes = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                             .needs_owner_check = is_data && (offset & kDiskOwnerFlag) == 0,
+                             .callback = std::move(callback)},
+                            /*changes_area=*/true);
+  }
+  Status flush(CompletionCallback callback) override {
+    return submit_operation({.callback = std::move(callback)}, /*changes_area=*/true);
+  }
+
+  // The client cannot tell an unreachable OSD from a failed one that Ceph is about to replace.
+  bool is_stalled() const override { return false; }
+  Duration get_oldest_operation_age() const override { return queue_.get_oldest_age(operations_); }
+
+ private:
+  Status submit_operation(IoQueue::Operation operation, bool changes_area) {
+    const std::uint64_t size = operation.bytes.size() + operation.read_buffer.size();
+    INTERLOCK_RETURN_IF_ERROR(shared_storage::validate_operation(operation.offset, size, area_size_,
+                                                                 changes_area && is_observer_));
+    if (is_closing_) {  // Only a callback can submit during the destructor.
+      return {StatusCode::fenced, "fenced"};
+    }
+    if (size == 0) {
+      operation.callback(queue_.get_failure());
+      return {};
+    }
+    operation.offset += get_area_offset(area_);
+    return queue_.submit_operation(operations_, std::move(operation));
+  }
+
+  IoQueue& queue_;
+  const Area area_;
+  const std::uint64_t area_size_;
+  const bool is_observer_;
+  std::atomic<bool> is_closing_ = false;
+  IoQueue::OperationList operations_;
+};
+
+// Runs every call of Ceph that can block. The thread shares it with the store, since such a call
+// may never return.
+class ControlThread {
+ public:
+  using Task = std::function<void(const WriterRegistry&)>;
+
+  IoQueue& get_queue() { return queue_; }
+  std::future<void> get_opening() { return opening_.get_future(); }
+
+  void run_thread(const ClusterConfig& config) try {
+    const CephConnection connection(config.disk);
+    connection.verify_pool();
+    const RbdImage image(connection, config.disk.rbd_image);
+    image.verify_settings(config);
+    const WriterRegistry registry(connection, image.get_id());
+    is_image_current_ = [&] {
+      return RbdImage(connection, config.disk.rbd_image).get_id() == image.get_id();
+    };
+    queue_.attach_image(image.get_handle());
+    opening_.set_value();
+    while (const Task task = take_task()) {
+      task(registry);
+    }
+    queue_.detach_image();
+  } catch (const std::exception&) {
+    opening_.set_exception(std::current_exception());
+  }
+
+  void post_task(Task task) {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    state_changed_.notify_one();
+  }
+
+  // No callback runs after it.
+  void request_stop() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    state_changed_.notify_one();
+  }
+
+  void register_writer(const WriterRegistry& registry, MemberId member) try {
+    const bool is_accepted = get_incarnation_number(member) == 0 ||
+                             (is_image_current_() && registry.try_register_writer(member));
+    queue_.finish_registration(is_accepted ? Status() : Status(StatusCode::fenced, "fenced"));
+  } catch (const BlocklistedError&) {
+    queue_.finish_registration({StatusCode::fenced, "fenced"});
+  } catch (const std::invalid_argument& error) {
+    queue_.finish_registration({StatusCode::io_error, error.what()});
+  } catch (const std::exception&) {
+    std::this_thread::sleep_for(kRetryDelay);
+    post_task([this, member](const WriterRegistry& next) { register_writer(next, member); });
+  }
+
+  void fence_writer(const WriterRegistry& registry, MemberId target,
+                    const shared_storage::DataFence::CompletionCallback& callback) {
+    Status status;
+    try {
+      if (MemberId& fenced = fenced_members_.at(get_node(target)); target > fenced) {
+        registry.fence_writer(target);
+        fenced = target;
+      }
+    } catch (const std::exception& error) {
+      status = {StatusCode::io_error, error.what()};
+    }
+    if (const std::lock_guard lock(mutex_); !is_stopping_) {
+      callback(status);
+    }
+  }
+
+ private:
+  // Returns an empty task after request_stop().
+  Task take_task() {
+    std::unique_lock lock(mutex_);
+    state_changed_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    if (is_stopping_) {
+      return {};
+    }
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    return task;
+  }
+
+  IoQueue queue_;
+  std::promise<void> opening_;
+  // False if a restore has given the name to another image while the node waited for its join.
+  std::function<bool()> is_image_current_;
+  std::array<MemberId, kMaxNodeCount> fenced_members_{};
+  std::recursive_mutex mutex_;  // A callback may post a task.
+  std::condition_variable_any state_changed_;
+  std::deque<Task> tasks_;
+  bool is_stopping_ = false;
+};
+
+class RbdStore final : public shared_storage::DataStore {
+ public:
+  explicit RbdStore(const ClusterConfig& config) : data_size_(config.disk.size) {
+    std::packaged_task<void()> run_thread([control = control_, config] {
+      pthread_setname_np(pthread_self(), "interlock-ceph");
+      control->run_thread(config);
+    });
+    end_ = run_thread.get_future();
+    posix::start_thread_without_signals(std::move(run_thread)).detach();
+  }
+  ~RbdStore() override {
+    control_->request_stop();
+    end_.wait_for(kCloseTimeout);
+  }
+
+  void wait_until_open() {
+    std::future<void> opening = control_->get_opening();
+    if (opening.wait_for(kOpenTimeout) != std::future_status::ready) {
+      throw std::runtime_error(fmt::format("Ceph has not opened disk.rbd_image within {} s",
+                                           kOpenTimeout / std::chrono::seconds(1)));
+    }
+    opening.get();
+  }
+
+  std::unique_ptr<shared_storage::DataDevice> open_device(Area area, MemberId member) override {
+    if (const std::lock_guard lock(mutex_); !member_) {
+      member_ = member;
+      control_->post_task([&control = *control_, member](const WriterRegistry& registry) {
+        control.register_writer(registry, member);
+      });
+    } else {
+      INTERLOCK_CHECK(member_ == member, "a second incarnation opens an RBD store");
+    }
+    return std::make_unique<RbdDevice>(
+        control_->get_queue(), area, area == Area::log ? shared_storage::kLogAreaSize : data_size_,
+        member);
+  }
+
+  void fence_writer(MemberId target, CompletionCallback callback) override {
+    control_->post_task([&control = *control_, target,
+                         finish = std::move(callback)](const WriterRegistry& registry) {
+      control.fence_writer(registry, target, finish);
+    });
+  }
+
+ private:
+  const std::uint64_t data_size_;
+  const std::shared_ptr<ControlThread> control_ = std::make_shared<ControlThread>();
+  std::future<void> end_;
+  std::mutex mutex_;
+  std::optional<MemberId> member_;
+};
+
+}  // namespace
+
+std::unique_ptr<shared_storage::DataStore> open_rbd_store(const ClusterConfig& config) {
+  auto store = std::make_unique<RbdStore>(config);
+  store->wait_until_open();
+  return store;
+}
+
+}  // namespace interlock::rbd

@@ -1,0 +1,219 @@
+#include "cli/rbd_backup.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "base/status_macros.hpp"
+#include "base/text.hpp"
+#include "cli/accepted_record.hpp"
+#include "disk/image_backup.hpp"
+#include "disk/log_verification.hpp"
+#include "posix/files.hpp"
+#include "posix/system_call.hpp"
+#include "rbd/rbd_module.hpp"
+
+namespace interlock::cli {
+namespace {
+
+using disk::kLogChunkSize;
+using shared_storage::Area;
+using shared_storage::kLogAreaSize;
+
+constexpr Duration kBackupVoterTimeout = std::chrono::seconds(10);
+constexpr int kMaxSnapshotAttemptCount = 5;
+
+// Ends a visit of the module, which reports errors as exceptions.
+void throw_if_error(const Status& status) {
+  if (status.get_code() == StatusCode::invalid_argument) {
+    throw std::invalid_argument(status.get_message());
+  }
+  if (!status.is_ok()) {
+    throw std::runtime_error(status.get_message());
+  }
+}
+
+// The last chunk of the log area is shorter than the others.
+std::size_t get_log_chunk_size(std::uint64_t chunk_index) {
+  return std::min(kLogChunkSize, kLogAreaSize - chunk_index * kLogChunkSize);
+}
+
+// Presents a snapshot as the bytes of an image file.
+class SnapshotStream {
+ public:
+  SnapshotStream(const ClusterConfig& config, const admin::StoredRecord& stored,
+                 rbd::AreaAccess& areas)
+      : areas_(areas), chunk_indexes_(areas.list_log_chunks(kLogChunkSize)) {
+    metadata_.sequence = std::max<std::uint64_t>(stored.revision, stored.record.epoch);
+    metadata_.image_id = disk::generate_random_id();
+    metadata_.data_size = config.disk.size;
+    metadata_.cluster_id = config.cluster_id;
+    metadata_.record = {stored.revision, encode_record(stored.record)};
+    metadata_.log = {config.disk.size, chunk_indexes_.size()};
+    std::string copy = disk::encode_metadata(metadata_);
+    copy.resize(disk::kMetadataCopySize);
+    buffer_ = copy + copy;
+  }
+
+  const disk::LogPlacement& get_log_placement() const { return metadata_.log; }
+
+  // Requires that the image has `size` further bytes.
+  Result<std::string> read_bytes(std::size_t size) {
+    while (buffer_.size() < size) {
+      buffer_ += data_offset_ < metadata_.data_size ? read_data_chunk() : read_log_slot();
+    }
+    std::string bytes = buffer_.substr(0, size);
+    buffer_.erase(0, size);
+    return bytes;
+  }
+
+ private:
+  std::string read_data_chunk() {
+    constexpr std::uint64_t kDataChunkSize = 8 << 20;
+    std::string chunk(std::min(kDataChunkSize, metadata_.data_size - data_offset_), '\0');
+    areas_.read_bytes(Area::data, std::exchange(data_offset_, data_offset_ + chunk.size()), chunk);
+    return chunk;
+  }
+
+  std::string read_log_slot() {
+    const std::uint64_t chunk_index = chunk_indexes_.at(slot_index_);
+    std::string slot = disk::encode_log_slot(slot_index_++, chunk_index);
+    areas_.read_bytes(
+        Area::log, chunk_index * kLogChunkSize,
+        std::span(slot).subspan(disk::kLogSlotHeaderSize, get_log_chunk_size(chunk_index)));
+    return slot;
+  }
+
+  rbd::AreaAccess& areas_;
+  const std::vector<std::uint64_t> chunk_indexes_;
+  disk::ImageMetadata metadata_;
+  std::string buffer_;
+  std::uint64_t data_offset_ = 0;
+  std::size_t slot_index_ = 0;
+};
+
+// Takes the bytes of an image file. The log's slots stay in a temporary file until they are
+// verified.
+class ImageImport {
+ public:
+  ImageImport(const ClusterConfig& config, rbd::AreaAccess& areas)
+      : config_(config),
+        areas_(areas),
+        slots_file_(posix::check_result(::open(std::filesystem::temp_directory_path().c_str(),
+                                               O_RDWR | O_TMPFILE | O_CLOEXEC, 0600),
+                                        "create a file in TMPDIR")) {}
+
+  const disk::ImageMetadata& get_metadata() const { return metadata_; }
+
+  // The first call has the whole header.
+  Status append_bytes(std::string_view bytes) {
+    if (metadata_.data_size == 0) {
+      return load_header(bytes);
+    }
+    const std::uint64_t offset = std::exchange(body_size_, body_size_ + bytes.size());
+    const std::string_view data = bytes.substr(0, std::max(metadata_.data_size, offset) - offset);
+    if (data.find_first_not_of('\0') != std::string_view::npos) {
+      areas_.write_bytes(Area::data, offset, data);
+    }
+    if (metadata_.log.slot_count == 0 || body_size_ <= metadata_.log.offset) {
+      return {};
+    }
+    const int error = posix::write_stream(
+        slots_file_.get(), bytes.substr(std::max(metadata_.log.offset, offset) - offset));
+    return error == 0 ? Status() : posix::make_file_error("copy the lock log to", "TMPDIR", error);
+  }
+
+  Status import_lock_log(const std::filesystem::path& name) {
+    const disk::LogPlacement placement{0, metadata_.log.slot_count};
+    const disk::BodyReader read_slots = std::bind_front(posix::read_range, slots_file_.get());
+    if (const Status status = disk::verify_lock_log(placement, read_slots, name); !status.is_ok()) {
+      return {status.get_code(),
+              status.get_message() +
+                  ". Nothing was changed; this command also takes --discard-lock-log"};
+    }
+    disk::LogChunks chunks;
+    INTERLOCK_RETURN_IF_ERROR(chunks.load_headers(placement, read_slots, name));
+    for (std::uint64_t index = 0; index * kLogChunkSize < kLogAreaSize; ++index) {
+      if (chunks.find_slot(index)) {
+        std::string chunk(get_log_chunk_size(index), '\0');
+        if (const int error = chunks.read_range(0, read_slots, index * kLogChunkSize, chunk)) {
+          return posix::make_file_error("read the lock log in", "TMPDIR", error);
+        }
+        areas_.write_bytes(Area::log, index * kLogChunkSize, chunk);
+      }
+    }
+    return {};
+  }
+
+ private:
+  Status load_header(std::string_view header) {
+    const Result<disk::ImageMetadata> metadata = disk::decode_backup_header(header, "to restore");
+    INTERLOCK_RETURN_IF_ERROR(metadata.get_status());
+    metadata_ = *metadata;
+    if (metadata_.cluster_id != config_.cluster_id || metadata_.data_size > config_.disk.size) {
+      return {StatusCode::invalid_argument,
+              fmt::format("the backup needs cluster_id = {} and disk.size >= {}",
+                          escape_bytes(metadata_.cluster_id), metadata_.data_size)};
+    }
+    return {};
+  }
+
+  const ClusterConfig& config_;
+  rbd::AreaAccess& areas_;
+  const posix::FileDescriptor slots_file_;
+  disk::ImageMetadata metadata_;
+  std::uint64_t body_size_ = 0;
+};
+
+}  // namespace
+
+// The record names the members whose work a restore must recover, so it is that of the snapshot's
+// instant.
+Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
+                                        const std::filesystem::path& backup_file) try {
+  admin::RecordClient voters(config, kBackupVoterTimeout);
+  std::optional<Result<std::uint64_t>> data_size;
+  for (int count = 0; count < kMaxSnapshotAttemptCount && !data_size; ++count) {
+    const Result<admin::StoredRecord> earlier = voters.read_record();
+    INTERLOCK_RETURN_IF_ERROR(earlier.get_status());
+    if (earlier->revision == 0) {
+      return Status(StatusCode::io_error, "the storage is empty, since no node has ever joined");
+    }
+    rbd::load_module().read_snapshot(config, [&](rbd::AreaAccess& areas) {
+      const Result<admin::StoredRecord> later = voters.read_record();
+      throw_if_error(later.get_status());
+      if (later->revision == earlier->revision) {
+        SnapshotStream stream(config, *later, areas);
+        data_size = disk::write_backup(std::bind_front(&SnapshotStream::read_bytes, &stream),
+                                       stream.get_log_placement(), backup_file);
+      }
+    });
+  }
+  return data_size.value_or(Status(
+      StatusCode::io_error,
+      fmt::format("the membership changed during each of {} snapshots", kMaxSnapshotAttemptCount)));
+} catch (const std::invalid_argument& error) {
+  return Status(StatusCode::invalid_argument, error.what());
+}
+
+Result<bool> restore_rbd_backup(const ClusterConfig& config,
+                                const std::filesystem::path& backup_file,
+                                std::optional<FencingToken> highest_token,
+                                bool should_discard_log) try {
+  const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
+  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  bool is_verified = false;
+  rbd::load_module().create_image(config, [&](rbd::AreaAccess& areas) {
+    ImageImport image(config, areas);
+    const Result<bool> result =
+        disk::read_backup(backup_file, std::bind_front(&ImageImport::append_bytes, &image));
+    throw_if_error(result.get_status());
+    is_verified = *result;
+    throw_if_error(should_discard_log ? Status() : image.import_lock_log(backup_file));
+    throw_if_error(reset_voter_states(config, *survey, image.get_metadata(), kBackupVoterTimeout));
+  });
+  return is_verified;
+} catch (const std::invalid_argument& error) {
+  return Status(StatusCode::invalid_argument, error.what());
+}
+
+}  // namespace interlock::cli
