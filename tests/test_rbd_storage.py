@@ -61,7 +61,7 @@ def test_conformance_suites_pass(ceph, max_restart_count):
 
 def verify_node_is_refused(cluster, message):
     result = run_interlock("node", "--id", 0, "--config", cluster.config_file)
-    assert result.returncode == 2 and message in result.stderr, result
+    assert result.returncode == 1 and message in result.stderr, result
 
 
 def test_unsafe_settings_are_refused(ceph):
