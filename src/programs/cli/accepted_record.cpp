@@ -236,7 +236,7 @@ Result<VoterResetSurvey> survey_before_voter_reset(const ClusterConfig& config,
 }
 
 Status reset_voter_states(const ClusterConfig& config, const VoterResetSurvey& survey,
-                          disk::ImageMetadata metadata, Duration timeout) {
+                          disk::ImageMetadata& metadata, Duration timeout) {
   INTERLOCK_RETURN_IF_ERROR(end_incarnations(config, survey.nodes, survey.highest_token,
                                              {.is_replaced_in_place = true}, metadata));
   return found_voters(config, metadata, timeout);

@@ -30,8 +30,8 @@ struct VoterResetSurvey {
 Result<VoterResetSurvey> survey_before_voter_reset(const ClusterConfig& config,
                                                    std::optional<FencingToken> highest_token);
 
-// Founds the voters with the result of end_incarnations() on `metadata`.
+// Runs end_incarnations() on `metadata`, and founds the voters with the result.
 Status reset_voter_states(const ClusterConfig& config, const VoterResetSurvey& survey,
-                          disk::ImageMetadata metadata, Duration timeout);
+                          disk::ImageMetadata& metadata, Duration timeout);
 
 }  // namespace interlock::cli

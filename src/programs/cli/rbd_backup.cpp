@@ -209,7 +209,8 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
     throw_if_error(result.get_status());
     is_verified = *result;
     throw_if_error(should_discard_log ? Status() : image.import_lock_log(backup_file));
-    throw_if_error(reset_voter_states(config, *survey, image.get_metadata(), kBackupVoterTimeout));
+    disk::ImageMetadata metadata = image.get_metadata();
+    throw_if_error(reset_voter_states(config, *survey, metadata, kBackupVoterTimeout));
   });
   return is_verified;
 } catch (const std::invalid_argument& error) {

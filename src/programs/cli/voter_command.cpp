@@ -10,7 +10,6 @@
 #include "posix/scheduling_group.hpp"
 #include "posix/signals.hpp"
 #include "posix/system_call.hpp"
-#include "protocol/fencing_clock.hpp"
 #include "runtime/log_sink.hpp"
 #include "voter/voter_service.hpp"
 #include "voter/voter_status.hpp"
@@ -89,26 +88,10 @@ CommandRunner define_confirm_voters_command(CLI::App& command) {
 Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
                     std::optional<FencingToken> highest_token) {
   INTERLOCK_RETURN_IF_ERROR(require_voters(config));
-  Result<AcceptanceSurvey> survey = survey_before_acceptance(config, /*has_highest_token=*/true);
+  const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
-  const admin::StoredRecord& newest = survey->newest_record;
-  if (newest.revision == 0 && !highest_token) {
-    return {StatusCode::invalid_argument,
-            "no running node has a copy of the membership record; give `--highest-token` the "
-            "highest fencing token that your storage has seen"};
-  }
-  survey->highest_sequence = newest.revision;
-  highest_token = std::max(highest_token.value_or(0),
-                           FencingToken{newest.record.epoch} << FencingClock::kCounterBitCount);
   disk::ImageMetadata metadata;
-  INTERLOCK_RETURN_IF_ERROR(
-      end_incarnations(config, *survey, highest_token, {.is_replaced_in_place = true}, metadata));
-  std::vector<MemberId> fences;
-  visit_nodes(~NodeMask{0},
-              [&](NodeId node) { fences.push_back(make_member_id(node, metadata.fences[node])); });
-  INTERLOCK_RETURN_IF_ERROR(voter::found_voters(
-      config, {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
-      std::move(fences), options.get_timeout()));
+  INTERLOCK_RETURN_IF_ERROR(reset_voter_states(config, *survey, metadata, options.get_timeout()));
   print_report(options, {{"revision", metadata.record.revision}}, [](const Json& /*report*/) {
     return std::string("The voters have a new membership record, in which every node is fenced.\n");
   });
