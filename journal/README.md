@@ -86,6 +86,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Keys, ciphers and addresses of the disk connection](disk-tls.md) | In force |
 | [Arbiter, DataDevice and DataFence](storage-interfaces.md) | In force |
 | [The protocol of the three voters](voter-protocol.md) | In force |
+| [Running voters, and the storage beside them](voter-service.md) | In force |
 | [Data on Ceph RBD](ceph-rbd.md) | In force |
 | [The log area in the image file](log-area.md) | In force |
 | [When a flush must fail](lost-writes.md) | In force |
