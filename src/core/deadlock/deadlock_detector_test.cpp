@@ -447,6 +447,20 @@ TEST_F(DeadlockDetectorTest, ProceedsWithoutAMemberThatReportsSlowlyButSteadily)
   EXPECT_TRUE(cluster_.run_until_victim_count(1, 500ms));
 }
 
+// Their reports take 0.3, 0.6 and 0.9 s.
+TEST_F(DeadlockDetectorTest, StartsNoSecondLargeRoundWhileTheMembersFinishInTurn) {
+  for (NodeId node = 1; node < kScenarioNodeCount; ++node) {
+    cluster_.set_time_per_sent_byte(node, node * 200ns);
+    for (std::size_t index = 0; index < 20'000; ++index) {
+      cluster_.add_lock(make_wait(node, std::to_string(index)));
+    }
+  }
+  ASSERT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 0));
+  const std::size_t round_count = cluster_.get_delivery_count(WaitQuery::kType, 0);
+  cluster_.run_for(850ms);
+  EXPECT_EQ(cluster_.get_delivery_count(WaitQuery::kType, 0), round_count);
+}
+
 // The cycle of transactions 1 and 3 exists only while transaction 1 waits for EX on "t". That
 // request is the victim of the cycle with transaction 2, whose confirmation takes longer.
 TEST_F(DeadlockDetectorTest, TakesNoVictimFromACycleThatNeedsAnotherVictimsMode) {

@@ -25,7 +25,7 @@ constexpr Duration kDelayPerExtraJob = 1ms;
 
 void DetectionRound::remove_participants(NodeMask nodes) {
   state_.participants &= ~nodes;
-  collector_.remove_participants(nodes);
+  collector_.stop_awaiting(nodes);
   for (auto& [index, part] : parts_) {
     part.remove_participants(nodes);
   }
@@ -110,13 +110,14 @@ MonotonicTime DetectionRound::get_stall_time() const {
   if (get_awaited_nodes() == 0) {
     return kNever;
   }
-  const MonotonicTime stall_time =
-      state_.progress_time + (collector_.is_large() ? kLargeStallTimeout : kStallTimeout);
-  if (part_count_ > 1) {
-    return stall_time;  // The members pace their cancels, so a long wait shows no slow link.
+  if (collector_.is_large()) {
+    // All members are slow to send many locks, and they pace many cancels.
+    const MonotonicTime slow_link_time =
+        std::max(wait_start_time_, last_answer_time_) + kMaxTotalWaitDuration + kStallTimeout;
+    return std::min(state_.progress_time + kLargeStallTimeout, slow_link_time);
   }
   const Duration wait_limit = std::max(kMaxTotalWaitDuration - total_wait_duration_, Duration());
-  return std::min(stall_time, wait_start_time_ + wait_limit + kStallTimeout);
+  return std::min(state_.progress_time, wait_start_time_ + wait_limit) + kStallTimeout;
 }
 
 MonotonicTime DetectionRound::get_overlap_time() const {

@@ -25,12 +25,14 @@ class DetectionRound {
 
   // Ignores a report that the round does not expect.
   template <typename Report>
-  void receive_report(MonotonicTime now, NodeId sender, Report report) {
-    if constexpr (!std::is_same_v<Report, ConfirmationReport> &&
-                  !std::is_same_v<Report, CancelReport>) {
-      collector_.receive_report(now, sender, std::move(report));
+  void receive_report(MonotonicTime now, NodeId sender, Report&& report) {
+    if constexpr (!std::is_same_v<std::decay_t<Report>, ConfirmationReport> &&
+                  !std::is_same_v<std::decay_t<Report>, CancelReport>) {
+      const NodeMask awaited_nodes = collector_.get_awaited_nodes();
+      collector_.receive_report(now, sender, std::forward<Report>(report));
+      last_answer_time_ = collector_.get_awaited_nodes() != awaited_nodes ? now : last_answer_time_;
     } else if (const auto part = parts_.find(report.round.part_index); part != parts_.end()) {
-      part->second.receive_report(now, sender, std::move(report));
+      part->second.receive_report(now, sender, std::forward<Report>(report));
     }
   }
   void remove_participants(NodeMask nodes);
@@ -78,6 +80,7 @@ class DetectionRound {
   const MonotonicTime start_time_;
   MonotonicTime wait_start_time_ = kNever;  // kNever unless the latest slice has blocked the round.
   Duration total_wait_duration_{};          // Before wait_start_time_.
+  MonotonicTime last_answer_time_ = start_time_;  // When a member last completed its reports.
   MonotonicTime slice_time_ = start_time_;
   Duration
       slice_delay_{};  // The latest time between two slices in which the round was not blocked.

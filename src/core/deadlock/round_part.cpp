@@ -10,7 +10,7 @@ RoundPart::RoundPart(RoundState& round, RoundId id, SharedAnalysis analysis)
 }
 
 void RoundPart::remove_participants(NodeMask nodes) {
-  RoundTask::remove_participants(nodes);
+  stop_awaiting(nodes);
   if (has_selected_victims_) {
     analysis_->get_plan().acknowledge_cancels(nodes);
   }

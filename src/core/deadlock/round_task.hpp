@@ -55,7 +55,7 @@ class RoundTask {
   bool is_running_job() const { return is_running_job_; }
   // 0 unless the task can do nothing but wait.
   NodeMask get_awaited_nodes() const { return is_waiting_ ? awaited_nodes_ : 0; }
-  void remove_participants(NodeMask nodes) { awaited_nodes_ &= ~nodes; }
+  void stop_awaiting(NodeMask nodes) { awaited_nodes_ &= ~nodes; }
   std::uint64_t get_step_count() const { return runner_.get_step_count(); }
 
  protected:
