@@ -2,7 +2,7 @@
 // Every time here is simulated.
 #include <gmock/gmock.h>
 
-#include "deadlock/messages.hpp"
+#include "deadlock/burst_detector.hpp"
 #include "deadlock/testing/fake_cluster.hpp"
 
 namespace interlock::deadlock {
@@ -281,6 +281,39 @@ TEST_F(DeadlockDetectorTest, CancelsTheFirstVictimsOfALargeRoundBeforeItAnalyzes
               ::testing::AllOf(::testing::Gt(0), ::testing::Lt(1000)));
   cluster_.run_for(2s);
   EXPECT_EQ(cluster_.get_victims().size(), 2000);
+}
+
+// The members gain 15,000 waits that block others every 10 ms.
+TEST_F(DeadlockDetectorTest, PostponesRoundsDuringABurst) {
+  std::uint64_t transaction = 0;
+  const auto run_burst = [&](int step_count) {
+    for (; step_count != 0; --step_count) {
+      for (int count = 0; count < 15; ++count) {
+        for (int index = 0; index < 1000; ++index) {
+          cluster_.add_lock(make_wait(transaction, std::to_string(index)));
+        }
+        ++transaction;
+      }
+      cluster_.run_for(10ms);
+    }
+  };
+  run_burst(2);
+  const std::size_t round_count = cluster_.get_delivery_count(WaitQuery::kType, 0);
+  run_burst(10);
+  EXPECT_EQ(cluster_.get_delivery_count(WaitQuery::kType, 0), round_count);
+  EXPECT_TRUE(cluster_.run_until_delivery(WaitQuery::kType, 0));
+}
+
+TEST(BurstDetectorTest, LimitsAllBurstsBetweenTwoCompleteRounds) {
+  BurstDetector bursts;
+  const MonotonicTime start_time(1s);
+  for (std::uint32_t step = 0; step < 100; ++step) {
+    bursts.record_wait_count(start_time + step * 10ms, 0, (step + 1) * 20'000);
+  }
+  EXPECT_EQ(bursts.get_end_time(), start_time + 300ms);
+  bursts.record_complete_round();
+  bursts.record_wait_count(start_time + 2s, 1, 20'000);
+  EXPECT_GT(bursts.get_end_time(), start_time + 2s);
 }
 
 TEST_F(DeadlockDetectorTest, ResolvesNewCycleBesideALargeRound) {

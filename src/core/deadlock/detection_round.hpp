@@ -59,6 +59,8 @@ class DetectionRound {
   // From this time on, another round may ask the same late members.
   MonotonicTime get_overlap_time() const;
   const ReportCollector& get_collector() const { return collector_; }
+  MonotonicTime get_start_time() const { return start_time_; }
+  void abandon() { collector_.abandon(); }
   void mark_superseded() { collector_.mark_superseded(); }
 
   // These need is_finished().

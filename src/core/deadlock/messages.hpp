@@ -66,6 +66,7 @@ struct WaitEntry {
 struct RoundRequest {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 1;
   RoundId round;
+  std::uint32_t non_leaf_wait_count = 0;
 };
 
 struct WaitQuery {

@@ -28,13 +28,13 @@ bool ReportCollector::is_large() const { return get_entry_count() >= kMinLargeEn
 
 Task ReportCollector::collect_all_locks(WaitQuery query) {
   co_await collect_waits(query);
-  if (is_superseded_ && is_large()) {
+  if (is_abandoned_ || (is_superseded_ && is_large())) {
     co_return;
   }
   if (filter_.get_omitted_count() != 0) {
     co_await collect_omitted_waits();
   }
-  if (reports_->get_wait_count() != 0) {
+  if (!is_abandoned_ && reports_->get_wait_count() != 0) {
     co_await collect_holds();
     co_await divide_reports();
   }

@@ -32,6 +32,9 @@ class ReportCollector : public RoundTask {
   // A later round covers the same members. This one then has no parts if its waits prove it large.
   void mark_superseded() { is_superseded_ = true; }
   bool is_superseded() const { return is_superseded_; }
+  // The round has no parts, unless it has already asked for the holds.
+  void abandon() { is_abandoned_ = true; }
+  bool is_abandoned() const { return is_abandoned_; }
 
  private:
   Task collect_all_locks(WaitQuery query);
@@ -54,6 +57,7 @@ class ReportCollector : public RoundTask {
   std::array<std::uint32_t, kMaxNodeCount> blocking_lock_counts_{};
   MonotonicTime query_time_ = round_.progress_time;  // Of the latest WaitQuery.
   bool is_superseded_ = false;
+  bool is_abandoned_ = false;
   OmittedWaitFilter filter_;
   NameClosure closure_;
   std::shared_ptr<RoundReports> reports_ = std::make_shared<RoundReports>();

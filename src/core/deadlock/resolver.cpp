@@ -33,6 +33,8 @@ constexpr std::size_t kMaxUnfocusedPartCount = 4;
 // They do not see the chains behind a deadlock, which decide its victim and show thrashing. So they
 // stop for this long after a round in which an eighth of the waits were chained behind one.
 constexpr Duration kThrashingFocusPause = 500ms;
+// A burst ends the younger rounds. An older one may have the cycles from before the burst.
+constexpr Duration kMaxAbandonedAge = 50ms;
 
 }  // namespace
 
@@ -59,8 +61,15 @@ DetectionRound* Resolver::find_round(std::uint32_t number) const {
   return focused_round_ && focused_round_->get_number() == number ? focused_round_.get() : nullptr;
 }
 
-void Resolver::receive_request(MonotonicTime now, NodeId sender, const RoundRequest& /*request*/) {
+void Resolver::receive_request(MonotonicTime now, NodeId sender, const RoundRequest& request) {
   context_.nodes_in_term |= get_node_bit(sender);
+  bursts_.record_wait_count(now, sender, request.non_leaf_wait_count);
+  for (const ScheduledRound& scheduled : rounds_) {
+    if (now < bursts_.get_end_time() &&
+        now - scheduled.round->get_start_time() < kMaxAbandonedAge) {
+      scheduled.round->abandon();
+    }
+  }
   if (rounds_.empty() && !examined_groups_.empty()) {
     earliest_start_time_ = std::max(earliest_start_time_, now + start_delay_);
   }
@@ -88,7 +97,7 @@ void Resolver::run_timers(MonotonicTime now) {
       request_round();
     }
   }
-  if (now >= earliest_start_time_) {
+  if (now >= get_earliest_start_time()) {
     if (const NodeMask participants = select_participants(now); participants != 0) {
       start_round(now, participants);
     }
@@ -224,6 +233,9 @@ void Resolver::finish_round(MonotonicTime now, std::size_t round_index) {
   const ScheduledRound& finished = rounds_[round_index];
   if (finished.round->get_participants() == members_) {
     const ReportCollector& collector = finished.round->get_collector();
+    if (!collector.is_abandoned()) {
+      bursts_.record_complete_round();
+    }
     has_large_rounds_ = collector.is_large();
     has_long_rounds_ = needs_focus(finished);
     if (const std::uint32_t chained_count = finished.round->get_chained_count();
@@ -255,7 +267,7 @@ void Resolver::update_deadline(MonotonicTime now) {
     }
   }
   if (select_participants(now) != 0) {
-    deadline_ = std::min(deadline_, std::max(now, earliest_start_time_));
+    deadline_ = std::min(deadline_, std::max(now, get_earliest_start_time()));
   }
 }
 

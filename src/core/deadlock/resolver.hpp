@@ -13,6 +13,7 @@
 #include <memory>
 #include <vector>
 
+#include "deadlock/burst_detector.hpp"
 #include "deadlock/detection_round.hpp"
 
 namespace interlock::deadlock {
@@ -49,6 +50,9 @@ class Resolver {
   void request_round();
   // Returns the members for the round that is needed next, or 0 if none can start.
   NodeMask select_participants(MonotonicTime now) const;
+  MonotonicTime get_earliest_start_time() const {
+    return std::max(earliest_start_time_, bursts_.get_end_time());
+  }
   void start_round(MonotonicTime now, NodeMask participants);
   bool needs_focus(const ScheduledRound& scheduled) const;
   // Returns kNever unless a focused round is needed.
@@ -78,6 +82,7 @@ class Resolver {
   bool is_focus_requested_ = false;
   MonotonicTime earliest_focus_time_ = MonotonicTime::min();
   bool has_long_rounds_ = false;  // needs_focus() of the latest finished round with all members.
+  BurstDetector bursts_;
   MonotonicTime deadline_ = kNever;
 };
 

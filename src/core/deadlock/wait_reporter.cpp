@@ -107,7 +107,9 @@ MonotonicTime WaitReporter::get_request_time() const {
 }
 
 void WaitReporter::request_round(MonotonicTime now) {
-  context_.outbox.send(resolver_, RoundRequest{{context_.term}});
+  context_.outbox.send(
+      resolver_,
+      RoundRequest{{context_.term}, context_.source.get_lock_count(LockSet::non_leaf_waits)});
   context_.election.monitor_resolver(now);
 }
 
