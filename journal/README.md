@@ -40,6 +40,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Other transactions while 5,000 cycles close](deadlock-pacing.md) | In force |
 | [Cycles through a slow member](deadlock-slow-member.md) | In force |
 | [The 2 s deadlock bound on slow machines](deadlock-bound.md) | In force |
+| [200,000 deadlocks at once](deadlock-size.md) | In force; the target for unrelated transactions is missed |
 | [The hottest train](hottest-train.md) | In force |
 
 ## Load
