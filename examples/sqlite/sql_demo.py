@@ -142,8 +142,10 @@ def run_seller(socket_file: Path) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/demo --sql", description=__doc__)
-    parser.add_argument("--sales", type=int, default=200,
-                        help="each server's sales between two steps (default: 200)")
+    # A commit on a Ceph that shares this host takes tens of milliseconds.
+    parser.add_argument("--sales", type=int,
+                        default=20 if "INTERLOCK_CEPH_CONFIG" in os.environ else 200,
+                        help="each server's sales between two steps (default: %(default)s)")
     parser.add_argument("--binary", type=Path,
                         default=Path(__file__).resolve().parents[2] / "build/bin/interlock")
     parser.add_argument("--seller-socket", type=Path, help=argparse.SUPPRESS)
