@@ -25,7 +25,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Value blocks in a graceful leave](value-handover.md) | Replaced by [One rule for value blocks](value-rule.md) |
 | [Value blocks through a wrong demotion](values-through-demotion.md) | Replaced by [One rule for value blocks](value-rule.md) |
 | [The structure of the requester](requester-structure.md) | In force |
-| [Memory layout](memory-layout.md) | In force |
+| [Memory layout](memory-layout.md) | Record sizes superseded by the next entry |
+| [200 bytes per lock, and steps that do not grow](bytes-per-lock.md) | In force |
 | [Returning memory after a burst](memory-return.md) | In force |
 | [Operations that grow with their input](slicing.md) | In force |
 
