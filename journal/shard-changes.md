@@ -59,6 +59,9 @@ These are single runs on a shared host. The steady p99 was 6 to 9 ms. No run had
 The first row is the floor of this design, and shows that demands are cheap: p99 was back after 0.4 s. In the last two rows it took 1.0 and 0.7 s, and each had
 two or three later intervals of 100 ms with a p99 of 20 to 36 ms. The parts above landed together, so only the pacing was measured by itself.
 
+Two crashes at once, at 400,000 requests/s on an overloaded host, gave a conflict-free wait of 324 ms, which is the lease, and no refusal. p99 was back after 1.2 s, but rose
+to 120 to 220 ms again from 3.3 s until the run ended at 4 s. That was not traced.
+
 ## Wrong guesses
 
 - **A fixed share of the CPU is enough.** At full size, 128 locks per 250 µs kept p99 at 1 to 7 s throughout the rebuild, with 157,000 refusals. The hottest
@@ -66,7 +69,6 @@ two or three later intervals of 100 ms with a p99 of 20 to 36 ms. The parts abov
   when it is late does the opposite of what is needed.
 - **The sender can pace the work.** A master receives from every other node. Only waiting for its answers slows the senders when it lacks time.
 - **Restores are bound by cache misses.** A tenth of each engine was TLB shootdowns: a new pool page was read before it was written. Chunks are now populated.
-- **Indexing young locks at each demand is free.** It indexed every short lock, and took 3 to 6% of the engine. Locks that are younger than the epoch cannot be lost.
 - **A shard whose witness stays is complete at once.** Not if its owner holds a lock on a name that was assigned to the failed node. Those names are restored first.
 - **Witnesses can stay active through an epoch without other changes.** An `UnbindMessage` then overtook an answer that waited for its witness, in 2% of the seeds.
 - **A slow rebuild harms nobody.** Adoptions, guards and queries waited for its end, and fail after 8.5 s. They now demand their name. The recovery handler's
@@ -88,4 +90,5 @@ background restoration, but would then copy the same shards to their next standb
 - A busy cluster's rebuild lasts longer. Until it ends, the shards that moved or got a new witness freeze if their master fails too. The others do not.
 - A witness record has 48 bytes and a slot of an index, instead of 32 and a slot.
 - Registration grows with the number of assigned resources, and the first confirmation of the witnesses with the directory's entries.
-- Most of the remaining wait is the detection of the failure, whose threshold is at least 25 ms.
+- Each demand first indexes the young locks, which takes 3 to 6% of the engine. Once per epoch would suffice, since a younger lock cannot be lost.
+- Most of the remaining wait is probably the detection of the failure, whose threshold is at least 25 ms.

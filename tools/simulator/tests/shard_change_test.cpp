@@ -199,7 +199,24 @@ TEST_F(ShardChangeTest, FreezesShardWhoseNewWitnessLacksRecords) {
   const std::string name = make_name(1, kFailingNode);
   acquire_lock(1, name, Mode::EX);
   crash_until_recovered();
+  for (const NodeId witness : {0, 2}) {
+    acquire_lock(1, make_name(1, witness), Mode::EX);  // A later record completes no shard.
+  }
   ASSERT_TRUE(is_restoring());
+  pause_and_demote(1);
+  EXPECT_EQ(get_prompt_outcome(2, name, Mode::EX), std::nullopt);
+}
+
+TEST_F(ShardChangeTest, KeepsRecordThatArrivesInLaterEpoch) {
+  const std::string name = make_name(1, 0);
+  cluster_.get_network().hold_link(1, 0);
+  const ClientLock& lock = request_lock(1, name, Mode::EX);
+  cluster_.run_for(1ms);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.wait_until([this] { return !get_view().departures.empty(); });
+  cluster_.get_network().release_link(1, 0);
+  ASSERT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  cluster_.wait_until_stable();
   pause_and_demote(1);
   EXPECT_EQ(get_prompt_outcome(2, name, Mode::EX), std::nullopt);
 }
