@@ -14,6 +14,7 @@ import tomllib
 import pytest
 
 from support.cluster import BINARY, TOLERANT_TIMING, run_interlock
+from support.known_issues import BugReproducedError
 from support.operator_commands import get_codes
 from support.prepared_load import (Transaction, list_global_ids, prepare_transaction,
                                    run_checked)
@@ -42,6 +43,13 @@ def exchange_data(client, value):
     assert client.run_command("DISK.WRITE", 0, value, "row") == "OK"
     assert client.run_command("UNLOCKALL") == 1
     return previous_value, token
+
+
+def has_node_started(cluster, node_id):
+    """Starts the node, and waits until it serves its socket or has exited."""
+    process = cluster.spawn_node(node_id)
+    wait_until(lambda: process.poll() is not None or cluster.get_info(node_id), "the start ends")
+    return process.poll() is None
 
 
 def run_command(cluster, *arguments, status):
@@ -110,7 +118,7 @@ def test_nothing_starts_before_format_and_format_overwrites_nothing():
         assert "already formatted" in run_command(cluster, "format", status=2)
         device_file.unlink()
         assert "has a membership record already" in run_command(cluster, "format", status=2)
-        for arguments in (["disk"], ["confirm-image"]):
+        for arguments in (["disk"], ["accept-image"], ["confirm-image"], ["backup", "-"]):
             assert "the cluster has voters" in run_command(cluster, *arguments, status=2)
 
 
@@ -232,6 +240,68 @@ def test_reset_after_the_loss_of_two_states_keeps_data_and_raises_tokens(are_nod
         value, new_token = exchange_data(cluster.connect(0), b"two")
         assert value == b"one" and new_token > token
         assert list_global_ids(cluster.connect(1)) == ["xa"]
+
+
+def copy_device_file(cluster):
+    """Returns the file and its copy, which lacks the write of b"one" that follows."""
+    device_file, copy = cluster.directory / "disk.dev", cluster.directory / "copy"
+    subprocess.run(["cp", "--sparse=always", device_file, copy], check=True)
+    exchange_data(cluster.connect(0), b"one")
+    return device_file, copy
+
+
+def test_node_refuses_a_second_copy_of_the_local_file():
+    with start_voter_cluster(2) as cluster:
+        device_file, copy = copy_device_file(cluster)
+        assert cluster.stop_node(1) == 0
+        original = device_file.rename(cluster.directory / "original")
+        copy.rename(device_file)
+        assert not has_node_started(cluster, 1)
+        assert "has been replaced" in cluster.read_log("node-1")
+        original.rename(device_file)
+        cluster.start_node(1)
+        assert exchange_data(cluster.connect(1), b"two")[0] == b"one"
+
+
+@pytest.mark.bug("DISK-70")
+def test_stopped_cluster_refuses_an_older_copy_of_its_storage():
+    with start_voter_cluster(1) as cluster:
+        device_file, copy = copy_device_file(cluster)
+        assert cluster.stop_node(0) == 0
+        copy.rename(device_file)
+        if has_node_started(cluster, 0) and exchange_data(cluster.connect(0), b"two")[0] != b"one":
+            raise BugReproducedError("a confirmed write is missing")
+
+
+def revert_voters(cluster, states):
+    cluster.kill_voters(*VOTER_IDS)
+    for voter_id, state in zip(VOTER_IDS, states):
+        cluster.get_state_file(voter_id).write_bytes(state)
+        cluster.start_voter(voter_id)
+
+
+def test_node_that_has_noticed_reverted_voters_refuses_them_after_its_restart():
+    with start_voter_cluster(1) as cluster:
+        _, token = exchange_data(cluster.connect(0), b"one")
+        revert_voters(cluster, cluster.initial_states)
+        assert cluster.nodes[0].wait(TIMEOUT) == 1
+        assert not has_node_started(cluster, 0)
+        revert_voters(cluster, [b""] * len(VOTER_IDS))
+        cluster.run_operator("reset-voters", "--highest-token", token)
+        cluster.start_node(0)
+        cluster.wait_for_members([0])
+        value, new_token = exchange_data(cluster.connect(0), b"two")
+        assert value == b"one" and new_token > token
+
+
+@pytest.mark.bug("DISK-71")
+def test_stopped_cluster_refuses_reverted_voters():
+    with start_voter_cluster(1) as cluster:
+        _, token = exchange_data(cluster.connect(0), b"one")
+        cluster.kill_nodes(0)
+        revert_voters(cluster, cluster.initial_states)
+        if has_node_started(cluster, 0) and exchange_data(cluster.connect(0), b"two")[1] <= token:
+            raise BugReproducedError("a fencing token is repeated")
 
 
 def test_voter_that_cannot_store_its_state_exits_and_the_others_go_on():

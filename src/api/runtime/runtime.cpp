@@ -15,6 +15,7 @@
 #include "posix/signals.hpp"
 #include "runtime/heap_trimmer.hpp"
 #include "runtime/idle_process_monitor.hpp"
+#include "runtime/revision_file.hpp"
 #include "transport/socket.hpp"
 
 namespace interlock::detail {
@@ -68,7 +69,9 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
     }
   }
   // GCC 12 destroys `membership` twice if a later initializer throws.
-  const std::uint64_t minimum_revision = update_seen_disk_state(config, node.id, {}).revision;
+  const std::uint64_t minimum_revision =
+      std::max(update_seen_disk_state(config, node.id, {}).revision,
+               config.has_voters() ? load_seen_revision(config, node.id) : 0);
   JobExecutor job_executor = posix::make_thread_executor();
   return {
       .membership = {.cluster_id = config.cluster_id,
@@ -463,6 +466,14 @@ void Runtime::save_seen_disk_state() try {
                      membership.get_record().copy_without_events()};
     }
   });
+  if (config_.has_voters() && final_status_.state == NodeState::failed) {
+    if (const Status status =
+            store_seen_revision(config_, inspector_.node, membership.get_record_revision());
+        !status.is_ok()) {
+      log_.get_logger().warn("a restart of this node will not notice reverted voters: {}",
+                             status.get_message());
+    }
+  }
 } catch (const std::bad_alloc&) {
   threads_->record_exception();
 }

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <xxhash.h>
 
 #include <optional>
 #include <stdexcept>
 
+#include "base/text.hpp"
 #include "device/file_device.hpp"
 #include "posix/system_call.hpp"
 
@@ -23,12 +26,45 @@ posix::FileDescriptor open_or_throw(const ClusterConfig& config) {
   return *std::move(file);
 }
 
+// Keeps the nodes of this host on one copy of the file. Each holds a lock on the file's directory,
+// at an offset that consists of a hash of the file's name and of its inode number.
+posix::FileDescriptor claim_file_copy(const std::filesystem::path& path, int descriptor) {
+  posix::FileDescriptor directory(posix::check_result(
+      ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open"));
+  struct stat attributes {};
+  posix::check_result(::fstat(descriptor, &attributes), "fstat");
+  constexpr off_t kInodeRangeSize = off_t{1} << 40;
+  const std::string name = path.filename();
+  const off_t start =
+      static_cast<off_t>(XXH3_64bits(name.data(), name.size()) >> 42) * kInodeRangeSize;
+  const off_t own_offset =
+      start + 1 + static_cast<off_t>(attributes.st_ino % (kInodeRangeSize - 2));
+  const auto run_lock_command = [&](int command, short type, off_t begin, off_t end) {
+    struct flock range {};
+    range.l_type = type;
+    range.l_start = begin;
+    range.l_len = end - begin;
+    posix::check_result(::fcntl(directory.get(), command, &range), "fcntl");
+    return range.l_type;
+  };
+  run_lock_command(F_OFD_SETLK, F_RDLCK, own_offset, own_offset + 1);
+  if (run_lock_command(F_OFD_GETLK, F_WRLCK, start, own_offset) != F_UNLCK ||
+      run_lock_command(F_OFD_GETLK, F_WRLCK, own_offset + 1, start + kInodeRangeSize) != F_UNLCK) {
+    throw std::runtime_error(fmt::format(
+        "disk.device_file = {} has been replaced, and another node still uses the previous file. "
+        "Put that file back, or stop every node",
+        escape_bytes(path.native())));
+  }
+  return directory;
+}
+
 // Only the constructor reads the header, since a node's engine thread calls open_device().
 class DeviceStore final : public shared_storage::DataStore {
  public:
   explicit DeviceStore(const ClusterConfig& config)
       : config_(config), file_(open_or_throw(config)) {
     if (config.disk.backend == DiskBackend::local) {
+      copy_claim_ = claim_file_copy(config.disk.device_file, file_.get());
       fence_.emplace(open_or_throw(config));
     }
   }
@@ -59,6 +95,7 @@ class DeviceStore final : public shared_storage::DataStore {
 
   const ClusterConfig config_;
   const posix::FileDescriptor file_;
+  posix::FileDescriptor copy_claim_;
   std::optional<LocalFence> fence_;
 };
 
