@@ -50,11 +50,22 @@ A scripted test found a fourth: a granted but undelivered request has a position
 
 ## Measurements
 
-None yet at size.
+`national` with `--round-trip-us 100`, 8 nodes, 16 million locks and 300,000 requests/s, on 16 CPUs of a host with a load average near 100. Each is one run. The p99 lock time was 20 to 55 ms
+without any fault, so these runs cannot show the target of 6 ms. The checker found no violation in the runs of this table.
+
+| Event | Longest conflict-free wait, ms | Survivors' refusals | Rebuilt resources |
+|---|--:|--:|--:|
+| Drain, then undrain | 31 | 0 | 0 |
+| Leave | 24 | 0 | 0 |
+| Leave, and a crash 0.5 s later | 329 | 0 | 1.65 million |
+
+The first leave refused 4,651 requests, and others waited 8.6 s. The benchmark's page cache had stopped before the leave, so its locks blocked them for the whole handover. Any application can do that. So a
+leave now gives up its handover once its own locks have blocked requests throughout 1 s. The page cache now answers notices until its node has left.
 
 ## What remains
 
 - A shard that moves is frozen until every incarnation has reported, which takes a few round trips. A crash in that interval, or just before the change, freezes it until the recovery.
 - A change of the shard map changes witnesses. Until a master has resent those records, its crash freezes the affected shards.
+- A survivor that has mastered more than its share for a while does not return all that memory (WAIT-12). The cause has not been examined.
 - A resource with 50,000 locks is suspended and transferred in one step.
 - A release that is buffered can be overtaken by its node's next request for that name. An acknowledged release cannot.

@@ -1,5 +1,7 @@
 #include "bench/page_cache.hpp"
 
+#include <algorithm>
+
 #include "bench/clock.hpp"
 #include "bench/failure.hpp"
 #include "bench/workloads/name_encoding.hpp"
@@ -37,11 +39,17 @@ bool PageCache::wait_until_loaded(Duration timeout) {
   return is_loaded_;
 }
 
+void PageCache::leave_cluster() {
+  is_leaving_ = true;
+  require_ok(node_.leave());
+}
+
+// After a leave, others may already hold its locks, so the history ends with the last poll.
 void PageCache::close_cache() {
   should_stop_ = true;
   queue_.wake();
   task_.get();
-  require_ok(history_.close(read_clock(), history::Ending::abandoned));
+  require_ok(history_.close(is_leaving_ ? now_ : read_clock(), history::Ending::abandoned));
 }
 
 void PageCache::run_cache() {
@@ -50,6 +58,12 @@ void PageCache::run_cache() {
     const MonotonicTime poll_start_time = read_clock();
     const std::size_t count = queue_.poll(
         events, std::clamp(get_next_deadline() - poll_start_time, Duration(), kMaxPollTime));
+    const auto is_stop = [](const Event& event) {
+      return event.type == EventType::fenced || event.status == StatusCode::fenced;
+    };
+    if (is_leaving_ && std::ranges::any_of(std::span(events).first(count), is_stop)) {
+      return;  // The history would show an eviction.
+    }
     now_ = read_clock();
     for (const Event& event : std::span(events).first(count)) {
       history_.record_event(now_, event);
@@ -158,7 +172,7 @@ void PageCache::request_lock(Entry& entry) {
 void PageCache::request_conversion(Entry& entry, Mode mode, const RequestOptions& options) {
   history_.record_conversion(now_, entry.lock, mode);
   const StatusCode status = queue_.request_conversion(entry.lock, mode, options, &entry).get_code();
-  if (status != StatusCode::ok) {
+  if (status != StatusCode::ok && !(is_leaving_ && status == StatusCode::fenced)) {
     history_.record_failed(now_, entry.lock, status);
   }
   check_request(entry, status);

@@ -24,6 +24,8 @@ class PageCache {
 
   // Waits up to `timeout`, and returns whether it has taken every lock. Throws if it has stopped.
   bool wait_until_loaded(Duration timeout);
+  // Makes the node leave, and answers notices during its handover. Throws.
+  void leave_cluster();
   // Stops the thread and closes the history. The locks stay held. Throws.
   void close_cache();
 
@@ -67,6 +69,7 @@ class PageCache {
   MonotonicTime next_load_time_;
   bool is_fenced_ = false;
   std::atomic<bool> is_loaded_ = false;
+  std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> should_stop_ = false;
   std::future<void> task_;  // Its destructor joins the thread.
 };

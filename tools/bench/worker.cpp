@@ -75,6 +75,9 @@ void Worker::run_node() {
       }
     }
     const LoadEnding ending = run_load();
+    if (page_cache_ && ending == LoadEnding::leaving && !node_process_) {
+      page_cache_->leave_cluster();
+    }
     if (page_cache_) {
       page_cache_->close_cache();
     }

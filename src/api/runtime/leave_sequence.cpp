@@ -24,7 +24,7 @@ bool LeaveSequence::run_steps() {
   if (phase_ == Phase::ending_transactions && now >= get_next_deadline()) {
     next_count_time_ = now + kLockCountInterval;
     // A stopped client would answer no blocking notice for the rest of the handover.
-    if (is_handover_advancing()) {
+    if (should_await_handover()) {
       phase_end_time_ = std::max(phase_end_time_, next_count_time_);
     }
     if (now >= phase_end_time_ || !has_client_locks()) {
@@ -48,7 +48,7 @@ bool LeaveSequence::run_steps() {
   if (phase_ == Phase::awaiting_lease_expiry && now >= phase_end_time_) {
     begin_phase(Phase::handing_over, kNever);
   }
-  if (phase_ == Phase::handing_over && is_handover_advancing()) {
+  if (phase_ == Phase::handing_over && should_await_handover()) {
     next_count_time_ = now + kLockCountInterval;
   } else if (phase_ == Phase::handing_over) {
     begin_phase(Phase::departing, kNever);
@@ -69,12 +69,17 @@ bool LeaveSequence::has_client_locks() const {
          context_.engine.has_pending_acknowledgement();
 }
 
-bool LeaveSequence::is_handover_advancing() {
+// Requests that wait for a lock which its client does not release can proceed only after the leave.
+bool LeaveSequence::should_await_handover() {
   const std::optional<std::uint64_t> progress = context_.engine.get_handover_progress();
   if (std::exchange(handover_progress_, progress) != progress) {
     handover_progress_time_ = context_.now;
   }
-  return progress && context_.now - handover_progress_time_ < kHandoverStallTimeout;
+  bool is_blocking = false;
+  context_.engine.scan_blocking_locks({}, 1, [&](const LockDescription&) { is_blocking = true; });
+  blocking_start_time_ = is_blocking ? std::min(blocking_start_time_, context_.now) : kNever;
+  return progress && context_.now - std::min(handover_progress_time_, blocking_start_time_) <
+                         kHandoverStallTimeout;
 }
 
 void LeaveSequence::stop_clients() {

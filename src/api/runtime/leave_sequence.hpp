@@ -29,7 +29,7 @@ class LeaveSequence {
 
   void begin_phase(Phase phase, MonotonicTime end_time);
   bool has_client_locks() const;
-  bool is_handover_advancing();
+  bool should_await_handover();
   void stop_clients();
 
   Dispatcher& dispatcher_;
@@ -40,6 +40,7 @@ class LeaveSequence {
   MonotonicTime next_count_time_ = kNever;
   std::optional<std::uint64_t> handover_progress_;
   MonotonicTime handover_progress_time_;
+  MonotonicTime blocking_start_time_ = kNever;  // Since then, some lock has blocked at each count.
 };
 
 }  // namespace interlock::detail

@@ -1,4 +1,4 @@
-# case: WAIT-6 @race @manual
+# case: WAIT-12 @race @manual
 """A node that stays a member grows through the others' restarts, at a constant number of locks.
 
 Nodes 1 and 2 are killed and restarted in turn, and their sessions take the same locks again.

@@ -106,7 +106,8 @@ TEST_F(HandoverTest, PromotedNodeMastersItsShareBesideDemotedNode) {
   cluster_.run_for(500ms);
 
   for (const NodeId node : {0, 1, 3}) {
-    EXPECT_NEAR(get_statistics(node).live_resource_count, kResourceCount / 3, kResourceCount / 30);
+    EXPECT_NEAR(get_statistics(node).live_resource_count, kResourceCount / 3.0,
+                kResourceCount / 30.0);
     EXPECT_EQ(get_statistics(node).directory_entry_count, 0);
   }
 }
