@@ -24,9 +24,9 @@ class HandoverTest : public TakeoverTest, private ClusterObserver {
       request_unchecked_lock(1, make_name(), Mode::PR);
     }
   }
-  void wait_for_message(MessageType type, std::uint64_t count = 1) {
-    const std::uint64_t expected_count = get_sent_count(type) + count;
-    cluster_.wait_until([&] { return get_sent_count(type) >= expected_count; });
+  void wait_for_message(MessageType type) {
+    const std::uint64_t initial_count = get_sent_count(type);
+    cluster_.wait_until([&] { return get_sent_count(type) > initial_count; });
   }
   bool is_granted_within(Duration timeout, NodeId node, std::string_view name, Mode mode) {
     const ClientLock& lock = request_lock(node, name, mode);
@@ -147,18 +147,20 @@ class HandoverCrashTest : public HandoverTest,
 
 TEST_P(HandoverCrashTest, KeepsEveryLockAndGrantsWhatDoesNotConflict) {
   const auto [failing_node, message_type] = GetParam();
-  constexpr int kEarlierRoundCount = 20;
-  constexpr int kResourcesPerRound = 8;
-  add_unchecked_locks(kEarlierRoundCount * kResourcesPerRound);
+  add_unchecked_locks(160);
+  const ClientLock& first_lock = acquire_lock(2, make_moving_name(), Mode::PR);
   std::vector<std::string> exclusive_names;
   std::vector<std::string> shared_names;
-  for (NodeId index = 0; index < 3 * kResourcesPerRound; ++index) {
-    acquire_lock(1 + index % 3, exclusive_names.emplace_back(make_moving_name()), Mode::EX);
-    acquire_lock(1 + index % 3, shared_names.emplace_back(make_moving_name()), Mode::PR);
+  // Every second resource has a lock of the destination, so each batch has one.
+  for (NodeId index = 0; index < 18; ++index) {
+    acquire_lock(1, exclusive_names.emplace_back(make_moving_name()), Mode::EX);
+    std::vector<std::string>& names = index % 2 == 0 ? exclusive_names : shared_names;
+    acquire_lock(1 + index % 3, names.emplace_back(make_moving_name()),
+                 index % 2 == 0 ? Mode::EX : Mode::PR);
   }
 
   injector_.drain_node(kFailingNode);
-  wait_for_message(TransferMessage::kType, kEarlierRoundCount + 2);
+  cluster_.wait_until([&] { return cluster_.get_master(first_lock) == 1; });
   wait_for_message(message_type);
   injector_.crash_node(failing_node, true);
   cluster_.wait_until([&] { return !get_view().departures.empty(); });
