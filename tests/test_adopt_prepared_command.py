@@ -48,8 +48,8 @@ def is_running(pid):
 def adopter(cluster, token):
     """A running adopter with --end. `grandchild_pid` is a child of its command."""
     arguments = make_arguments(cluster, "--end") + ["sh", "-c", "sleep 600 & echo $!; wait"]
-    with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
-                          text=True) as process:
+    with subprocess.Popen(["env", "--default-signal", BINARY, *arguments], stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True) as process:
         try:
             process.grandchild_pid = int(process.stdout.readline())
             yield process
@@ -88,9 +88,10 @@ def test_unknown_option_is_a_usage_error(cluster, token):
     assert (result.returncode, result.stdout) == (2, "") and "--ends" in result.stderr
 
 
-def test_signal_reaches_the_command(cluster, adopter):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT])
+def test_signal_reaches_the_command(cluster, adopter, signal_number):
     assert not is_orphan(cluster)
-    adopter.terminate()
+    adopter.send_signal(signal_number)
     assert adopter.wait(TIMEOUT) == 128 + signal.SIGTERM
     wait_until(lambda: not is_running(adopter.grandchild_pid), "the command's child has ended")
     assert is_orphan(cluster)

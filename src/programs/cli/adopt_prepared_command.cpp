@@ -1,7 +1,9 @@
 // `interlock adopt-prepared`: runs a command while this process holds a prepared transaction.
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 #include <interlock/interlock.hpp>
@@ -83,12 +85,21 @@ Result<int> supervise_command(const Node& node, ChildProcess& child,
   }
 }
 
+// Its default action would end this process, and leave the command running without the locks.
+void treat_signal_as_termination(int signal_number) {
+  if (std::signal(signal_number, [](int) { ::kill(::getpid(), SIGTERM); }) == SIG_IGN) {
+    static_cast<void>(std::signal(signal_number, SIG_IGN));  // As under nohup.
+  }
+}
+
 // No process of the command's group outlives this call.
 Result<int> run_adopter_command(Node& node, const AdoptedTransaction& adopted,
                                 const AdoptPreparedOptions& options) {
   const Result<posix::FileDescriptor> file =
       publish_adopted_locks(node, adopted, options.global_id);
   INTERLOCK_RETURN_IF_ERROR(file.get_status());
+  treat_signal_as_termination(SIGHUP);
+  treat_signal_as_termination(SIGQUIT);
   posix::TerminationSignals signals;
   Result<ChildProcess> child = ChildProcess::spawn({.arguments = options.arguments,
                                                     .inherited_descriptors = {file->get()},
