@@ -133,10 +133,10 @@ def create_national_cases() -> list[Case]:
         "partition": (8, "isolate:3@2"),
         "short-pause": (12, "pause:3@2 resume:3@2.5"),
         "two-crashes": (8, "kill:2,3@2"),
-        "crash-in-leave": (8, "leave:2@2 kill:3@2.5"),
-        "crash-in-join": (20, "leave:2@2 restart:2@12 kill:3@12.5"),
+        "crash-in-leave": (60, "leave:2@2 kill:3@2.5"),
+        "crash-in-join": (120, "leave:2@2 restart:2@62 kill:3@62.5"),
         "drain": (20, "drain:3@2 undrain:3@11"),
-        "leave-and-join": (20, "leave:3@2 restart:3@11"),
+        "leave-and-join": (120, "leave:3@2 restart:3@62"),
     }
     cases = [case for name, (duration_s, faults) in events.items()
              for case in create_bench_cases(
