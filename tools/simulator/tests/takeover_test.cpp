@@ -426,11 +426,19 @@ TEST_F(TakeoverTest, AwaitsDirectoryNodeWhoseLockWasAtSecondFailedMaster) {
   injector_.demote_node(0);
   demote_node();
   cluster_.wait_until_stable();
-  const NodeId master = cluster_.get_master(acquire_lock(kFailingNode, name, Mode::EX)).value_or(0);
-  acquire_lock(0, name, Mode::NL);  // A writer among several holders does not move.
+  const ClientLock& writer = acquire_lock(kFailingNode, name, Mode::EX);
+  const NodeId master = cluster_.get_master(writer).value_or(0);
+  acquire_lock(0, name, Mode::NL);
   injector_.promote_node(0);
   injector_.promote_node(kFailingNode);
-  cluster_.wait_until_stable();
+  // The handover lacks the reply of node 0.
+  cluster_.wait_until([&] {
+    return !get_view().is_demoted(kFailingNode) &&
+           cluster_.get_engine(master).get_rebuild_progress().phase == RebuildPhase::restoring;
+  });
+  cluster_.get_network().hold_link(0, master);
+  cluster_.run_for(50ms);
+  ASSERT_EQ(cluster_.get_master(writer), master);
   const MemberId master_member = cluster_.get_member(master);
   injector_.crash_node(master, false);
   crash_node();
