@@ -120,6 +120,7 @@ void HandoverReceiver::install_resources(NodeId sender, const std::vector<Transf
     }
     resources.emplace_back(resource, last - std::exchange(first, last));
   }
+  context_.statistics.rebuilt_resource_count += resources.size();
 
   std::map<MemberId, RebindMessage> messages;
   for (std::size_t index = 0; index < locks.size(); ++index) {

@@ -29,7 +29,7 @@ constexpr auto kStatisticMetrics = std::to_array<StatisticMetric>({
     {"demotion_count", "demotions_total", "Demotions of any member as unresponsive or slow."},
     {"recall_count", "recalls_total", "Recalls of delegations and upgrade rights."},
     {"remastered_resource_count", "remastered_resources_total", "Masterships handed over."},
-    {"rebuilt_resource_count", "rebuilt_resources_total", "Resources of departed masters."},
+    {"rebuilt_resource_count", "rebuilt_resources_total", "Resources taken over."},
     {"rebuild_count", "rebuilds_total", "Completed rebuilds."},
     {"lock_count", "locks", "Locks of this node, held or pending."},
     {"pending_request_count", "pending_requests", "Requests without an outcome."},
