@@ -86,6 +86,16 @@ def test_fault_of_each_voter_in_turn_loses_nothing_and_evicts_nobody(inject_faul
         assert count_lapses(cluster) == 0
 
 
+def test_nodes_reconnect_to_a_voter_before_the_next_one_is_missed():
+    """The path returns just after each node has sent a SYN, which the kernel repeats after 1 s."""
+    with start_voter_cluster(NODE_COUNT, has_network=True) as cluster:
+        with cut_off_voter(cluster, 0):
+            time.sleep(SUSPICION_TIMEOUT / 2 + 0.2)
+        with cut_off_voter(cluster, 1):
+            time.sleep(2 * LEASE_PERIOD)
+        assert count_lapses(cluster) == 0
+
+
 @pytest.mark.parametrize("inject_fault", [wipe_voter, roll_back_voter])
 def test_eviction_that_a_voter_has_lost_stays_in_force(inject_fault):
     """Only voters 0 and 1 store the eviction. Then voter 0 loses it, and voter 1 stops."""

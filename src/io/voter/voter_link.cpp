@@ -1,6 +1,7 @@
 #include "voter/voter_link.hpp"
 
 #include <fmt/core.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <system_error>
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kPingInterval = std::chrono::milliseconds(100);
 constexpr Duration kAttemptInterval = std::chrono::milliseconds(20);
+constexpr Duration kProbeInterval = std::chrono::milliseconds(50);
 constexpr Duration kRefusedAttemptInterval = std::chrono::milliseconds(250);
 constexpr Duration kAddressReloadInterval = std::chrono::seconds(1);
 constexpr std::size_t kMaxWaitingFrameCount = 64;
@@ -53,6 +55,9 @@ MonotonicTime VoterLink::run_iteration(MonotonicTime now) {
   if (!connection_ && now >= next_attempt_time_) {
     start_connection(now);
   }
+  if (now >= next_probe_time_) {
+    probe_path(now);
+  }
   if (is_connected_ && ping_time_ == kNever && now >= last_input_time_ + kPingInterval) {
     write_frame(FrameType::ping, {});
     ping_time_ = now;
@@ -68,7 +73,8 @@ MonotonicTime VoterLink::run_iteration(MonotonicTime now) {
   if (!connection_) {
     return next_attempt_time_;
   }
-  return ping_time_ == kNever ? last_input_time_ + kPingInterval : ping_time_ + timeout;
+  return std::min(next_probe_time_,
+                  ping_time_ == kNever ? last_input_time_ + kPingInterval : ping_time_ + timeout);
 }
 
 void VoterLink::start_connection(MonotonicTime now) {
@@ -83,15 +89,42 @@ void VoterLink::start_connection(MonotonicTime now) {
     return;
   }
   address_count_ = (*resolution)->size();
+  probe_address_ = (**resolution)[address_index_ % address_count_];
   try {
-    transport::ConnectionOwner& owner = *this;
-    connection_ = std::make_unique<transport::Connection>(
-        transport::begin_connect((**resolution)[address_index_ % address_count_]),
-        transport::ConnectionRole::client, poller_, owner, now);
-    ping_time_ = now;
+    adopt_socket(now, transport::begin_connect(probe_address_));
   } catch (const std::system_error& error) {
     close_connection(now, {StatusCode::io_error, error.code().message()});
   }
+}
+
+void VoterLink::adopt_socket(MonotonicTime now, posix::FileDescriptor socket) {
+  transport::ConnectionOwner& owner = *this;
+  connection_ = std::make_unique<transport::Connection>(
+      std::move(socket), transport::ConnectionRole::client, poller_, owner, now);
+  ping_time_ = now;
+  next_probe_time_ = now + kProbeInterval;
+}
+
+// The kernel repeats a lost SYN only after 1 s, in which the next voter's failure would end the
+// lease. So short attempts run beside the long one, and replace it once the path is back.
+void VoterLink::probe_path(MonotonicTime now) {
+  next_probe_time_ = now + kProbeInterval;
+  sockaddr peer{};
+  socklen_t peer_size = sizeof peer;
+  try {
+    if (probe_socket_.is_open() && ::getpeername(probe_socket_.get(), &peer, &peer_size) == 0) {
+      adopt_socket(now, std::exchange(probe_socket_, {}));
+    } else {
+      probe_socket_ = transport::begin_connect(probe_address_);
+    }
+  } catch (const std::system_error& error) {
+    close_connection(now, {StatusCode::io_error, error.code().message()});
+  }
+}
+
+void VoterLink::stop_probing() {
+  probe_socket_ = {};
+  next_probe_time_ = kNever;
 }
 
 void VoterLink::reload_address(MonotonicTime now) {
@@ -108,6 +141,7 @@ void VoterLink::reload_address(MonotonicTime now) {
 }
 
 void VoterLink::handle_progress(MonotonicTime now, transport::Connection& connection) {
+  stop_probing();
   if (!connection.has_failed() && !connection.has_tls()) {
     connection.start_tls(tls_);
   }
@@ -164,6 +198,7 @@ void VoterLink::close_connection(MonotonicTime now, Status failure) {
   next_attempt_time_ = now + (is_refused ? kRefusedAttemptInterval : kAttemptInterval);
   failure_ = std::move(failure);
   connection_.reset();
+  stop_probing();
   is_connected_ = has_sent_hello_ = false;
 }
 

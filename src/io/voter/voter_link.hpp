@@ -38,6 +38,9 @@ class VoterLink final : private transport::ConnectionOwner {
  private:
   void handle_progress(MonotonicTime now, transport::Connection& connection) override;
   void start_connection(MonotonicTime now);
+  void adopt_socket(MonotonicTime now, posix::FileDescriptor socket);
+  void probe_path(MonotonicTime now);
+  void stop_probing();
   void reload_address(MonotonicTime now);
   void receive_frames(MonotonicTime now);
   void close_connection(MonotonicTime now, Status failure);
@@ -50,6 +53,9 @@ class VoterLink final : private transport::ConnectionOwner {
   const FrameHandler handle_frame_;
   Address address_;
   std::unique_ptr<transport::Connection> connection_;
+  SocketAddress probe_address_;
+  posix::FileDescriptor probe_socket_;  // Open only while connection_ awaits its TCP handshake.
+  MonotonicTime next_probe_time_ = kNever;
   std::vector<std::pair<FrameType, std::string>> waiting_frames_;
   bool has_sent_hello_ = false;
   bool is_connected_ = false;
