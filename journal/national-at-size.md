@@ -71,6 +71,10 @@ The commits ran alternately. Each cell lists three runs in order, none with a vi
 
 The regression without a fault was not traced. The host alone does not explain it: the run with the least vCPU wait had refusals too, and no run of 10b1764 had any.
 
+Two earlier commits, alternately, four runs each without a fault. bf9f9beb, which has the index of locks by name: p99 1.1, 1.1, 1.2 and 53 ms, no refusal.
+b875b4b8, which adds the smaller resources, the bucket index and the restoration on demand: 1.2 ms three times, and one run with 52,365 refusals (`queue_overload`).
+That run was overloaded from its start for 2 s, and then at 1 ms. So the steady cost is about the same, and a backlog drains too slowly. Four runs cannot separate the two commits.
+
 ## [200,000 deadlocks](deadlock-size.md) at 2896babf
 
 `interlock bench --workload many-cycles --deadlock-size 200000 --seed 7919 --json` closes four groups. Each of the 800,000 cycles had exactly one victim in every run.
