@@ -20,7 +20,7 @@
 namespace interlock::detail {
 
 // Rises with each release that changes the shared memory. test_session_layout.py enforces that.
-inline constexpr std::uint32_t kLayoutVersion = 5;
+inline constexpr std::uint32_t kLayoutVersion = 6;
 
 // An attaching process sends kAttachRequest to the node's socket. kAttachReply carries three
 // descriptors: the NodePage, the Segment and the doorbell.

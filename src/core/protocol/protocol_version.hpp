@@ -8,7 +8,7 @@ namespace interlock {
 
 // A release supports its own version, and that of the release before it from 7 on.
 inline constexpr std::uint32_t kMinProtocolVersion = 7;
-inline constexpr std::uint32_t kMaxProtocolVersion = 7;
+inline constexpr std::uint32_t kMaxProtocolVersion = 8;
 
 // A field that version `FirstVersion` has appended to an aggregate. It is not sent at an earlier
 // version, where it must be Value{}, and it is Value{} if the input lacks it. Every other field is
