@@ -16,7 +16,7 @@ std::uint64_t count_sent_messages(const Outbox& outbox) {
 inline void add_message_counts(const Outbox& outbox, Statistics& statistics) {
   statistics.sent_message_count = outbox.get_sent_message_count();
   statistics.sent_packet_count = outbox.get_sent_packet_count();
-  for (MessageType type = kFirstMembershipMessageType; type < kMessageTypeCount; ++type) {
+  for (MessageType type = kFirstMembershipMessageType; type < kDeadlockMessageTypeEnd; ++type) {
     (is_membership_message(type) ? statistics.sent_membership_message_count
                                  : statistics.sent_deadlock_message_count) +=
         outbox.get_sent_message_count(type);

@@ -13,12 +13,16 @@ namespace interlock {
 inline constexpr std::size_t kMessageHeaderSize = 4;
 inline constexpr std::size_t kMaxPayloadSize = 256 * 1024;
 
-// Lock, directory and rebuild messages use 1 to 63, membership messages 64 to 95, and deadlock
-// messages 96 to 127. Each message struct names its value in `static constexpr MessageType kType`.
+// Lock, directory and rebuild messages use 1 to 63 and 128 to 191, membership messages 64 to 95,
+// and deadlock messages 96 to 127. Each message struct names its value in `kType`.
 using MessageType = std::uint8_t;
 
 inline constexpr MessageType kFirstMembershipMessageType = 64;
 inline constexpr MessageType kFirstDeadlockMessageType = 96;
+inline constexpr MessageType kDeadlockMessageTypeEnd = 128;
+inline constexpr MessageType kMessageTypeCount = 192;
+
+constexpr bool is_lock_message(MessageType type) { return (type & 64) == 0; }
 
 constexpr bool is_membership_message(MessageType type) {
   return type >= kFirstMembershipMessageType && type < kFirstDeadlockMessageType;

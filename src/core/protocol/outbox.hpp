@@ -14,8 +14,6 @@
 
 namespace interlock {
 
-inline constexpr MessageType kMessageTypeCount = 128;
-
 // A node's buffer belongs to its current incarnation. Messages to the local node take the same
 // path, and the engine delivers them before it returns, so no handler is ever re-entered.
 class Outbox {

@@ -77,7 +77,7 @@ class TranscriptTest : public testing::Test, private ClusterObserver {
   void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override {
     while (!bytes.empty()) {
       const std::string_view message = bytes.substr(0, get_message_size(bytes));
-      if (take_frame(bytes).type < kFirstMembershipMessageType) {
+      if (is_lock_message(take_frame(bytes).type)) {
         add_line(fmt::format("{} > {} {}", get_node(sender), get_node(receiver),
                              format_message(message)));
       }
