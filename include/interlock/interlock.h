@@ -57,7 +57,9 @@ enum {
   INTERLOCK_INVALID_ARGUMENT, /* Bad input. Nothing was changed. */
   INTERLOCK_IO_ERROR,         /* The disk or the operating system reported an error. */
   /* A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet. */
-  INTERLOCK_UNACKNOWLEDGED
+  INTERLOCK_UNACKNOWLEDGED,
+  /* The feature needs a later version than the cluster or the node has. Nothing was changed. */
+  INTERLOCK_UNSUPPORTED
 };
 
 /* Why an operation ended with INTERLOCK_RETRYABLE. */

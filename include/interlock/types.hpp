@@ -48,6 +48,8 @@ enum class StatusCode : std::uint8_t {
   io_error,          // The disk or the operating system reported an error.
   // A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet.
   unacknowledged,
+  // The feature needs a later version than the cluster or the node has. Nothing was changed.
+  unsupported,
 };
 
 // Returns the enumerator's name, such as "deadlock".

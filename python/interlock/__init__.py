@@ -20,6 +20,7 @@ from interlock.errors import (
     LockTimeoutError,
     TryAgainError,
     UnacknowledgedError,
+    UnsupportedError,
 )
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
@@ -48,4 +49,5 @@ __all__ = [
     "Transaction",
     "TryAgainError",
     "UnacknowledgedError",
+    "UnsupportedError",
 ]

@@ -41,6 +41,10 @@ class CommandError(InterlockError):
     """The node refused bad input, or the disk reported an error."""
 
 
+class UnsupportedError(CommandError):
+    """The feature needs a later version than the cluster or the node has. Nothing was changed."""
+
+
 class ConnectionClosedError(InterlockError, ConnectionError):
     """The connection has ended, and its locks are lost. Open a new Client."""
 
@@ -52,6 +56,7 @@ _ERROR_TYPES: dict[str, type[InterlockError]] = {
     "DEADLOCK": DeadlockError,
     "TRYAGAIN": TryAgainError,
     "UNACKNOWLEDGED": UnacknowledgedError,
+    "UNSUPPORTED": UnsupportedError,
     "FENCED": FencedError,
 }
 

@@ -79,6 +79,18 @@ class Cluster:
             text = re.sub(rf"^{re.escape(header)}\n(?:[^\[\n].*\n|\n)*", "", text, flags=re.M)
         self.config_file.write_text(f"{text}\n{settings}")
 
+    def set_initial_protocol_version(self, version):
+        """Call it before the first node starts. finalize_upgrade() raises the version."""
+        self.config_file.write_text(
+            f"initial_protocol_version = {version}\n{self.config_file.read_text()}")
+        return self
+
+    def finalize_upgrade(self):
+        """Returns once every node uses this release's protocol version."""
+        result = run_interlock("upgrade", "finalize", "--config", self.config_file,
+                               prefix=self.get_operator_prefix())
+        assert result.returncode == 0, result
+
     def start(self):
         self.start_disk()
         for node_id in range(self.node_count):

@@ -14,7 +14,7 @@ interlock_add_component(simulator
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp scenario/orphan_resolver.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
-          scenario/workload_profile.cpp scenario/scripted_cluster.cpp
+          scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 
 add_executable(interlock-simulator main.cpp)

@@ -4,6 +4,7 @@
 #include "simulator/scenario/fault_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
+#include "simulator/scenario/upgrade_schedule.hpp"
 #include "simulator/scenario/voter_fault_schedule.hpp"
 
 namespace interlock::simulator {
@@ -55,7 +56,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   if (random.draw_chance(30)) {
     options.customize_engine = [&random](EngineConfig& config) {
       randomize_engine(random, config);
-      if (config.membership.random_seed % 2 == 0) {
+      if (config.membership.initial_protocol_version == kMaxProtocolVersion &&
+          config.membership.random_seed % 2 == 0) {
         config.membership.protocol_range = kLaterProtocolRange;
       }
     };
@@ -93,8 +95,9 @@ VoterOptions make_voter_options(const ClusterOptions& options) {
           .max_clock_drift_ppm = options.max_clock_drift_ppm};
 }
 
-void run_scenario(CheckedCluster& cluster, Random& random, std::uint64_t seed,
-                  Duration network_delay, bool is_extended, bool has_planned_changes) {
+void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgrade_schedule,
+                  std::uint64_t seed, Duration network_delay, bool is_extended,
+                  bool has_planned_changes) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
   Workload workload(cluster, client, random,
@@ -110,6 +113,7 @@ void run_scenario(CheckedCluster& cluster, Random& random, std::uint64_t seed,
   }
   cluster.wait_until_stable();
   VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
+  upgrade_schedule.schedule_finalization(cluster, injector, schedule);
   schedule.run_faults();
   cluster.get_scheduler().run_for(workload.start_burst() + 100ms);
   workload.drain_sessions();
@@ -134,6 +138,8 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   if (seed >= kFirstVoterSeed) {
     options.voters = make_voter_options(options);
   }
+  UpgradeSchedule upgrade_schedule(seed);
+  options.engine.membership.initial_protocol_version = upgrade_schedule.get_initial_version();
   CheckedCluster cluster(options);
   if (is_traced) {
     cluster.get_scheduler().enable_trace();
@@ -144,7 +150,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   }
   SeedResult result;
   try {
-    run_scenario(cluster, random, seed, options.network.max_delay, is_extended,
+    run_scenario(cluster, random, upgrade_schedule, seed, options.network.max_delay, is_extended,
                  has_planned_changes);
   } catch (const std::exception& error) {
     result.failure = fmt::format("{} (at {:.6f} s)", error.what(),

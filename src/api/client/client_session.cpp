@@ -24,6 +24,8 @@ std::string describe_failure(StatusCode code) {
       return "the request was cancelled to break a deadlock; roll the transaction back";
     case StatusCode::unacknowledged:
       return "the lock has the lower mode, but other nodes may not see that yet";
+    case StatusCode::unsupported:
+      return "the cluster's active version is too low; run `interlock upgrade finalize`";
     default:
       return fmt::format("the operation ended with {}", get_status_code_name(code));
   }

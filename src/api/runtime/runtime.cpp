@@ -81,6 +81,7 @@ EngineConfig make_engine_config(const ClusterConfig& config, const NodeConfig& n
                          options.has_recovery_handler || config.sessions.has_recovery_handler,
                      .timing = config.timing,
                      .demotes_automatically = config.policy.is_demotion_enabled,
+                     .initial_protocol_version = config.initial_protocol_version,
                      .wall_clock_offset = wall_time - posix::read_boot_clock().time_since_epoch(),
                      .random_seed = std::uniform_int_distribution<std::uint64_t>()(random),
                      .minimum_revision = minimum_revision,

@@ -34,9 +34,9 @@ std::optional<Mode> parse_mode(std::string_view text) {
 }
 
 std::string_view get_status_code_name(StatusCode code) {
-  constexpr std::array<std::string_view, 10> kNames{
-      "ok",        "conflict", "timeout",          "cancelled", "deadlock",
-      "retryable", "fenced",   "invalid_argument", "io_error",  "unacknowledged"};
+  constexpr std::array<std::string_view, 11> kNames{
+      "ok",     "conflict",         "timeout",  "cancelled",      "deadlock",   "retryable",
+      "fenced", "invalid_argument", "io_error", "unacknowledged", "unsupported"};
   return kNames.at(static_cast<std::size_t>(code));
 }
 

@@ -62,6 +62,8 @@ struct MembershipConfig {
   // failure.
   bool demotes_automatically = false;
   ProtocolRange protocol_range;
+  // The active version of a cluster that this node is the first to join.
+  std::uint32_t initial_protocol_version = kMaxProtocolVersion;
   // Wall time minus monotonic time. Dates events, aligns the heartbeat timers of the members and
   // ranks deadlock victims. Safety never depends on it.
   Duration wall_clock_offset{};

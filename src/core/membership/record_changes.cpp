@@ -230,7 +230,8 @@ void add_member(MembershipRecord& record, const MembershipConfig& config,
   }
   remove_evicted_members(record, evictions, time);
   if (record.protocol_version == 0) {
-    record.protocol_version = std::min(config.protocol_range.maximum, kMaxProtocolVersion);
+    record.protocol_version =
+        std::min(config.protocol_range.maximum, config.initial_protocol_version);
   }
   record.protocol_version = std::max(record.protocol_version, config.protocol_range.minimum);
   const MemberId id = make_member_id(config.node, ++record.epoch);

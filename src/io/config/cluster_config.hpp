@@ -100,6 +100,7 @@ struct NodeConfig {
 struct ClusterConfig {
   std::string cluster_id;
   std::filesystem::path key_file;
+  std::uint32_t initial_protocol_version = kMaxProtocolVersion;
   DiskConfig disk;
   std::vector<VoterConfig> voters;  // Empty with DiskBackend::image.
   std::vector<NodeConfig> nodes;

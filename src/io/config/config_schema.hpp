@@ -41,6 +41,8 @@ ClusterConfig make_default_config(const std::filesystem::path& directory);
 void visit_keys(ClusterConfig& config, auto& visit) {
   visit("cluster_id", config.cluster_id);
   visit("key_file", config.key_file);
+  visit("initial_protocol_version", config.initial_protocol_version, kMinProtocolVersion,
+        kMaxProtocolVersion);
 }
 
 void visit_keys(DiskConfig& disk, auto& visit) {

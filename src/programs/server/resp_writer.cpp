@@ -28,6 +28,9 @@ std::string_view get_error_text(StatusCode code) {
       return "ERR the disk reported an I/O error";
     case StatusCode::unacknowledged:
       return "UNACKNOWLEDGED the lock has the lower mode, but other nodes may not see that yet";
+    case StatusCode::unsupported:
+      return "UNSUPPORTED the cluster's active version is too low; run `interlock upgrade "
+             "finalize`";
     case StatusCode::ok:
     case StatusCode::invalid_argument:
       break;

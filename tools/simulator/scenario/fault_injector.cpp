@@ -138,6 +138,12 @@ void FaultInjector::demote_node(NodeId node) {
 void FaultInjector::drain_node(NodeId node) { change_record("drain", node, begin_drain); }
 void FaultInjector::promote_node(NodeId node) { change_record("promotion", node, undrain_node); }
 
+void FaultInjector::finalize_upgrade() {
+  change_record("finalization", 0, [](MembershipRecord& record, NodeId, WallTime) {
+    return raise_protocol_version(record, kMaxProtocolVersion);
+  });
+}
+
 void FaultInjector::change_record(std::string_view name, NodeId node,
                                   bool (*change)(MembershipRecord&, NodeId, WallTime)) {
   const MemoryControlDisk& storage = cluster_.get_disk().get_storage();

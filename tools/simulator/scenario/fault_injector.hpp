@@ -23,6 +23,8 @@ class FaultInjector {
   // As `interlock drain` and `undrain` do. The members notice at their next renewal.
   void demote_node(NodeId node);
   void promote_node(NodeId node);
+  // As `interlock upgrade finalize` does. A concurrent change of the record can prevent it.
+  void finalize_upgrade();
 
   // Stalls the links from `sources` to `destinations`, and with `is_two_way` those back too.
   void cut_links(NodeMask sources, NodeMask destinations, bool is_two_way, Duration duration);

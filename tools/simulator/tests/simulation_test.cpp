@@ -30,6 +30,7 @@ const RequiredCoverage kRequiredCoverage{
       "disk_outage",
       "disk_reply_loss",
       "disk_restart",
+      "finalization",
       "interrupted_adoption",
       "join",
       "leave",
