@@ -17,6 +17,7 @@ namespace interlock {
 
 inline constexpr std::size_t kMaxNodeCount = 64;
 inline constexpr std::size_t kMaxNameSize = 255;
+inline constexpr std::size_t kMaxKeySize = 127;
 inline constexpr std::size_t kMaxValueSize = 64;
 inline constexpr std::size_t kMaxLabelSize = 255;
 inline constexpr std::size_t kMaxGlobalIdSize = 255;
@@ -143,6 +144,27 @@ struct ValueBlock {
   std::string_view get_bytes() const { return {bytes.data(), size}; }
 };
 
+// The keys of a resource from `begin` up to but not including `end`. Keys have up to kMaxKeySize
+// arbitrary bytes, and are ordered as by memcmp(), a prefix first. The default is the whole range,
+// which a plain lock covers.
+struct KeyRange {
+  std::string begin;               // The empty key is the lowest.
+  std::optional<std::string> end;  // Without one, the range has no upper bound.
+
+  bool is_whole() const { return begin.empty() && !end; }
+  auto operator<=>(const KeyRange&) const = default;
+};
+
+// Returns `value` + 2^63 as 8 big-endian bytes, so that these keys are ordered as their integers.
+INTERLOCK_API std::string make_integer_key(std::int64_t value);
+
+// The integers from `begin` up to but not including `end`. std::nullopt is an open end.
+inline KeyRange make_integer_range(std::optional<std::int64_t> begin,
+                                   std::optional<std::int64_t> end) {
+  return {begin ? make_integer_key(*begin) : std::string(),
+          end ? std::optional(make_integer_key(*end)) : std::nullopt};
+}
+
 struct RequestOptions {
   // Fail with StatusCode::conflict instead of waiting.
   bool no_wait = false;
@@ -188,6 +210,7 @@ struct RetainedLock {
   std::string name;
   Mode mode = Mode::NL;  // An upper bound of what it held.
   bool is_persistent = false;
+  KeyRange range;
 
   auto operator<=>(const RetainedLock&) const = default;
 };
@@ -204,6 +227,7 @@ struct LockDetails {
   bool is_orphan = false;
   // `owner` has failed and is not recovered yet. Its transaction and label may be unknown.
   bool is_retained = false;
+  KeyRange range;
 };
 
 // Selects the orphans that match both fields. An empty field matches all.
@@ -227,6 +251,7 @@ struct AdoptedLock {
   std::string name;
   Mode mode = Mode::NL;
   LockId lock = LockId::none;
+  KeyRange range;
 };
 
 // Names a point in the requests of one Transaction.

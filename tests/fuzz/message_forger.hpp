@@ -101,6 +101,11 @@ class MessageForger {
       value = locks_[input_.take_index(locks_.size())];
     } else if constexpr (codec_detail::Text<Type>) {
       value = take_name(input_);
+    } else if constexpr (std::is_same_v<Type, RangeView> || std::is_same_v<Type, EncodedRange>) {
+      constexpr std::array<std::string_view, 6> kRanges{"", "", "\1ac", "\1b", "\1cd", "\1ba"};
+      value = Type(RangeView(kRanges[input_.take_index(kRanges.size())]));
+    } else if constexpr (std::is_same_v<Type, KeyRange>) {
+      value = input_.take_flag() ? KeyRange{"a", "c"} : KeyRange();
     } else if constexpr (std::is_same_v<Type, WallTime> || std::is_same_v<Type, Duration>) {
       value = Type(Duration(take_number()));
     } else if constexpr (std::is_integral_v<Type> || std::is_same_v<Type, TransactionHandle>) {
@@ -136,7 +141,7 @@ class MessageForger {
         alter_field(value[input_.take_index(std::min<std::size_t>(value.size(), 256))]);
       }
     }
-    if constexpr (std::is_aggregate_v<Type>) {
+    if constexpr (std::is_aggregate_v<Type> && !std::is_same_v<Type, KeyRange>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->alter_field(field); });
     } else if (input_.take_index(6) == 5) {
       value = {};

@@ -69,7 +69,9 @@ std::string list_field_names(const std::string& headers, const std::string& type
   for (std::string line; std::getline(lines, line);) {
     line = line.substr(0, std::min(line.find_first_of("{;"), line.find(" =")));
     constexpr std::string_view kAddedPrefix = "  AddedField<";
-    if (line.starts_with(kAddedPrefix) && std::stoul(line.substr(kAddedPrefix.size())) > version) {
+    if ((line.starts_with(kAddedPrefix) &&
+         std::stoul(line.substr(kAddedPrefix.size())) > version) ||
+        (line.starts_with("  KeyRange ") && kRangeProtocolVersion > version)) {
       continue;
     }
     if (line.find_first_not_of(' ') == 2 && line.find_first_of("(/}") == line.npos &&
@@ -109,6 +111,10 @@ class SampleBuilder {
       value = static_cast<Type>(++last_number_);
     } else if constexpr (codec_detail::Text<Type>) {
       value = "ab";
+    } else if constexpr (std::is_same_v<Type, RangeView> || std::is_same_v<Type, EncodedRange>) {
+      value = Type(RangeView("\1ab"));
+    } else if constexpr (std::is_same_v<Type, KeyRange>) {
+      value = kRangeProtocolVersion <= version_ ? KeyRange{"a", "b"} : KeyRange();
     } else if constexpr (kIsInstance<Type, std::optional>) {
       fill_value(value.emplace());
     } else if constexpr (kIsInstance<Type, std::vector>) {

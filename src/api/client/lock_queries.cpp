@@ -21,7 +21,10 @@ Status take_result_parts(ClientSession& session, const Operation& operation, Byt
 }
 
 Operation make_take_operation(PortId port, std::uint64_t key) {
-  return {.type = OperationType::take_query_result, .argument = port, .size = key};
+  return {.type = OperationType::take_query_result,
+          .flags = kRangeResultFlag,
+          .argument = port,
+          .size = key};
 }
 
 }  // namespace
@@ -58,8 +61,8 @@ Result<std::vector<RetainedLock>> run_retained_lock_query(ClientSession& session
                                                           const Operation& operation) {
   INTERLOCK_RETURN_IF_ERROR(session.run_call(operation));
   ByteQueue bytes;
-  INTERLOCK_RETURN_IF_ERROR(
-      take_result_parts(session, {.type = OperationType::take_retained_locks}, bytes));
+  INTERLOCK_RETURN_IF_ERROR(take_result_parts(
+      session, {.type = OperationType::take_retained_locks, .flags = kRangeResultFlag}, bytes));
   return EncodedList<RetainedLock>(std::move(bytes)).decode_elements();
 }
 

@@ -14,10 +14,11 @@ constexpr std::size_t kDeferredSliceSize = 4096;
 
 // Resets `list` with its last part. It may be null.
 template <typename Element>
-QueryResultReply take_next_part(std::shared_ptr<EncodedList<Element>>& list) {
+QueryResultReply take_next_part(const Operation& operation,
+                                std::shared_ptr<EncodedList<Element>>& list) {
   QueryResultReply reply;
   if (list) {
-    reply.size = list->take_bytes(reply.bytes);
+    reply.size = list->take_bytes(reply.bytes, operation.has_flag(kRangeResultFlag));
     reply.is_last = list->is_empty();
   }
   if (reply.is_last) {
@@ -149,7 +150,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
                                          session_->retained_locks, get_target());
     case OperationType::take_retained_locks:
-      return write_reply(Result(take_next_part(session_->retained_locks)));
+      return write_reply(Result(take_next_part(operation_, session_->retained_locks)));
     case OperationType::release_retained_lock:
       return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), payload_,
                                            get_target());
@@ -549,7 +550,7 @@ Status OperationExecutor::query_locks() {
 
 QueryResultReply OperationExecutor::take_query_result() {
   auto& results = require_port(operation_.argument).get_query_results();
-  const QueryResultReply reply = take_next_part(results[operation_.size]);
+  const QueryResultReply reply = take_next_part(operation_, results[operation_.size]);
   if (reply.is_last) {
     results.erase(operation_.size);
   }

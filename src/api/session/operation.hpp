@@ -137,6 +137,8 @@ enum OperationFlag : std::uint16_t {
   kRevertFlag = 1 << 13,  // A down-conversion undoes a grant that the application never received.
   kOrphanFlag = 1 << 14,  // A request adopts an orphan, and a release leaves one.
   kTransactionFilterFlag = 1 << 15,
+  // Only for taking a result: its elements end with a KeyRange, which layout 5 does not have.
+  kRangeResultFlag = kHoldFlag,
 };
 
 inline constexpr std::uint64_t kSequenceRangeSize = std::uint64_t{1} << 16;

@@ -5,7 +5,7 @@ interlock_add_component(deadlock
           report_collector.cpp round_part.cpp round_reports.cpp round_task.cpp
           round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
           wait_chain_lengths.cpp wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
-  LIBRARIES interlock_base)
+  LIBRARIES interlock_lock)
 
 if(INTERLOCK_BUILD_TESTS)
   interlock_add_component(deadlock_testing

@@ -7,7 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "base/key_range.hpp"
 #include "base/time.hpp"
+#include "protocol/protocol_version.hpp"
 #include "protocol/unknown_fields.hpp"
 
 namespace interlock {
@@ -22,6 +24,7 @@ struct DeadlockParticipant {
   std::optional<Mode> held_mode;
   Mode requested_mode = Mode::NL;
   std::uint32_t process_id = 0;
+  AddedField<8, EncodedRange> range;
   UnknownFields unknown_fields;
 };
 

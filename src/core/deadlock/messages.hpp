@@ -12,6 +12,7 @@
 #include "deadlock/wait_source.hpp"
 #include "protocol/conversion_messages.hpp"
 #include "protocol/frame.hpp"
+#include "protocol/protocol_version.hpp"
 
 namespace interlock::deadlock {
 
@@ -52,6 +53,7 @@ struct LockEntry {
   TransactionEntry transaction;
   std::uint64_t name_hash = 0;  // Seeded with the round number, so a collision does not recur.
   std::optional<Mode> held_mode;
+  AddedField<8, EncodedRange> range;
 };
 
 struct WaitEntry {

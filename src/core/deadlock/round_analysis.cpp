@@ -180,10 +180,14 @@ VictimCycle RoundAnalysis::describe_cycle(const Cycle& cycle,
   for (const Vertex vertex : cycle) {
     if (graph.is_request(vertex)) {
       const ReportedLock& lock = graph.get_lock(vertex);
-      description.participants.push_back({lock.node, graph.get_transaction(vertex).id,
+      description.participants.push_back({lock.node,
+                                          graph.get_transaction(vertex).id,
                                           std::string(texts[vertex].label),
-                                          std::string(texts[vertex].name), lock.held_mode,
-                                          lock.requested_mode, texts[vertex].process_id});
+                                          std::string(texts[vertex].name),
+                                          lock.held_mode,
+                                          lock.requested_mode,
+                                          texts[vertex].process_id,
+                                          {table_.get_range(lock).range}});
     }
   }
   return description;

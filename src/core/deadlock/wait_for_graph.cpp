@@ -1,6 +1,7 @@
 #include "deadlock/wait_for_graph.hpp"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 namespace interlock::deadlock {
@@ -34,8 +35,12 @@ WaitForGraph::WaitForGraph(const WaitTable& table) : table_(table) {
                          .effective_mode = lock.has_request ? lock.requested_mode : held_mode};
     }
   }
-  for (const std::span<QueuedLock> resource : resources) {
-    add_resource(resource);
+  RangeStore ranges;
+  IntervalForest forest(ranges);
+  for (std::size_t index = 0; index < resources.size(); ++index) {
+    table.get_resources()[index].has_ranges
+        ? add_resource_with_ranges(resources[index], ranges, forest)
+        : add_resource(resources[index]);
   }
   // A request whose grant is in flight blocks the requests behind it, but waits for nothing.
   for (Vertex request = 0; request < table.get_wait_count(); ++request) {
@@ -83,9 +88,10 @@ void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
       ++holder_count;
       continue;
     }
-    requested_modes |= get_mode_bit(lock.effective_mode);
+    const ModeMask mode_bit = lock.needs_lists ? get_mode_bit(lock.effective_mode) : 0;
+    requested_modes |= mode_bit;
     if (lock.queue == Queue::converting) {
-      conversion_modes |= get_mode_bit(lock.effective_mode);
+      conversion_modes |= mode_bit;
       ++conversion_count;
     }
   }
@@ -93,6 +99,40 @@ void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
   visit_modes(conversion_modes, [&](Mode mode) {
     add_conversions_behind(locks.subspan(holder_count, conversion_count), mode);
   });
+}
+
+// The requests of one range see a plain resource that has the locks which overlap it.
+void WaitForGraph::add_resource_with_ranges(std::span<const QueuedLock> locks, RangeStore& ranges,
+                                            IntervalForest& forest) {
+  const auto get_range = [this](const QueuedLock& lock) -> const ReportedRange& {
+    return table_.get_range(table_.get_locks()[lock.index]);
+  };
+  std::map<std::pair<std::string_view, std::uint64_t>, const ReportedRange*> requested_ranges;
+  IntervalForest::Tree tree = 0;
+  for (PoolIndex record = 1; record <= locks.size(); ++record) {
+    const ReportedRange& range = get_range(locks[record - 1]);
+    ranges.set_range(record, range.range.get_view());
+    forest.insert_record(tree, record);
+    if (locks[record - 1].queue != Queue::granted) {
+      requested_ranges.try_emplace({range.range.get_view().get_bytes(), range.conversion_sequence},
+                                   &range);
+    }
+  }
+  std::vector<QueuedLock> overlapping_locks;
+  for (const auto& entry : requested_ranges) {
+    const ReportedRange& range = *entry.second;
+    overlapping_locks.clear();
+    forest.find_record(tree, range.range.get_view(), UINT64_MAX, [&](PoolIndex record) {
+      QueuedLock& lock = overlapping_locks.emplace_back(locks[record - 1]);
+      lock.needs_lists = get_range(lock) == range;
+      if (lock.queue == Queue::converting && lock.sequence > range.conversion_sequence) {
+        lock.queue = Queue::granted;
+        lock.effective_mode = lock.held_mode;
+      }
+      return false;
+    });
+    add_resource(overlapping_locks);
+  }
 }
 
 void WaitForGraph::add_blockers_ahead(std::span<const QueuedLock> locks, Mode mode) {
@@ -109,8 +149,8 @@ void WaitForGraph::add_blockers_ahead(std::span<const QueuedLock> locks, Mode mo
           are_compatible(lock.held_mode, mode) ? VertexKind::requested_mode : VertexKind::held_mode;
       blockers = add_vertex({lock.transaction, blockers, lock.index, kind});
     } else if (lock.queue != Queue::granted) {
-      const bool is_redundant =
-          lock.queue == Queue::waiting && is_at_least(mode, lock.effective_mode);
+      const bool is_redundant = lock.queue == Queue::waiting && lock.needs_lists &&
+                                is_at_least(mode, lock.effective_mode);
       blockers =
           add_vertex({lock.index, blockers, lock.index, VertexKind::queue_position, is_redundant});
     }

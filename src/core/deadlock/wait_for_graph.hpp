@@ -7,6 +7,9 @@
 // The requests for one mode on one resource share a linked list of blockers, and each leads to the
 // part of it that is ahead. A conversion has a second list, of the conversions behind it.
 //
+// Only locks that overlap wait for each other. So on a resource with ranges, the requests for one
+// mode and one range share a list, and the size can be quadratic in the distinct ranges.
+//
 // Invariants:
 //   1. A request waits for another exactly when a path of intermediate vertices connects them.
 //   2. Every cycle contains a request and a blocker.
@@ -17,6 +20,7 @@
 #include <span>
 
 #include "deadlock/wait_table.hpp"
+#include "lock/interval_forest.hpp"
 #include "lock/mode.hpp"
 
 namespace interlock::deadlock {
@@ -72,9 +76,10 @@ class WaitForGraph {
     Queue queue = Queue::granted;
     Mode held_mode = Mode::NL;
     Mode effective_mode = Mode::NL;  // For the requests behind it.
+    bool needs_lists = true;         // Otherwise its request only blocks those that do.
 
     bool is_request_for(Mode mode) const {
-      return queue != Queue::granted && effective_mode == mode;
+      return queue != Queue::granted && effective_mode == mode && needs_lists;
     }
   };
 
@@ -82,6 +87,9 @@ class WaitForGraph {
   // Returns the vertex of each transaction, which is kNoIndex if it has no request.
   VertexList add_requests_and_transactions();
   void add_resource(std::span<QueuedLock> locks);
+  // `ranges` and `forest` are buffers.
+  void add_resource_with_ranges(std::span<const QueuedLock> locks, RangeStore& ranges,
+                                IntervalForest& forest);
   void add_blockers_ahead(std::span<const QueuedLock> locks, Mode mode);
   void add_conversions_behind(std::span<const QueuedLock> conversions, Mode mode);
   Vertex add_vertex(const VertexData& data);

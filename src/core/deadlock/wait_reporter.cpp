@@ -195,7 +195,8 @@ LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
           {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time,
            transaction.part_index},
           hash_name(round, record.name),
-          record.held_mode};
+          record.held_mode,
+          {EncodedRange(record.range)}};
 }
 
 // Sends `report` if it is full or the last.

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/key_range.hpp"
 #include "base/time.hpp"
 #include "deadlock/thrashing_messages.hpp"
 
@@ -47,12 +48,15 @@ struct WaitRecord {
   std::uint64_t sequence = 0;
   // For a conversion: new requests with a lower sequence had left the queue before it arrived.
   // One that is still reported has its grant in flight, and does not wait for this conversion.
+  // Ranges are not granted in one order. So a new request for one has the sequence of the last
+  // conversion that it is known to be behind, and its master repeats its answer for each later one.
   std::uint64_t first_waiter_sequence = 0;
   MonotonicTime queued_time;
   // It is a new request, and on this node its transaction has had no other queued request and no
   // blocking lock during the wait. Unless another part has, only the requests behind it in its
   // queue can wait for it. The flag is cleared only together with a rise of the edge change count.
   bool is_leaf = false;
+  RangeView range;
 };
 
 // A held lock whose mode conflicts with one of its blocking notices. Every lock that blocks a
@@ -62,6 +66,7 @@ struct HoldRecord {
   TransactionSummary transaction;
   std::string_view name;
   Mode held_mode = Mode::NL;
+  RangeView range;
 };
 
 enum class LockSet : std::uint8_t { non_leaf_waits, leaf_waits, conversions, blocking_locks };

@@ -40,6 +40,8 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   if (lock.held_mode) {
     std::uint64_t& sequence = resources_[lock.resource_index].first_waiter_sequence;
     sequence = std::max(sequence, entry.first_waiter_sequence);
+  } else if (lock.range_index != 0) {
+    ranges_[lock.range_index].conversion_sequence = entry.first_waiter_sequence;
   }
 }
 
@@ -93,6 +95,11 @@ ReportedLock& WaitTable::append_lock(NodeId node, const LockEntry& entry,
                                      std::uint32_t resource_index) {
   ++resources_[resource_index].lock_count;
   locks_.push_back({entry.lock, node, transaction_index, resource_index, false, entry.held_mode});
+  if (!entry.range.value.get_view().is_whole()) {
+    resources_[resource_index].has_ranges = true;
+    locks_.back().range_index = ranges_.size();
+    ranges_.push_back({entry.range.value});
+  }
   return locks_.back();
 }
 

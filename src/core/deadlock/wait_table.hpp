@@ -21,7 +21,16 @@ struct ReportedLock {
   std::optional<Mode> held_mode;
   bool has_request = false;        // It is a wait, unless reduce_to_hold() has followed.
   Mode requested_mode = Mode::NL;  // Only for a wait.
+  std::uint32_t range_index = 0;   // 0 for a plain lock.
   std::uint64_t sequence = 0;      // Only for a wait.
+};
+
+struct ReportedRange {
+  EncodedRange range;
+  // A new request is behind the conversions up to this position. See WaitRecord.
+  std::uint64_t conversion_sequence = UINT64_MAX;
+
+  bool operator==(const ReportedRange&) const = default;
 };
 
 // Combines the reported parts: the highest cost, the sum of locks and the earliest first request.
@@ -32,6 +41,7 @@ struct ReportedTransaction {
 
 struct ReportedResource {
   std::uint32_t lock_count = 0;
+  bool has_ranges = false;
   // The highest value among its conversions. A new request with a lower sequence has been granted.
   std::uint64_t first_waiter_sequence = 0;
 };
@@ -52,6 +62,9 @@ class WaitTable {
   std::uint32_t find_wait(const ReportedLock& lock) const;
   // The first get_wait_count() locks are the waits.
   const HugePageVector<ReportedLock>& get_locks() const { return locks_; }
+  const ReportedRange& get_range(const ReportedLock& lock) const {
+    return ranges_[lock.range_index];
+  }
   std::uint32_t get_wait_count() const { return wait_count_; }
   const HugePageVector<ReportedTransaction>& get_transactions() const { return transactions_; }
   const HugePageVector<ReportedResource>& get_resources() const { return resources_; }
@@ -63,6 +76,7 @@ class WaitTable {
 
   HugePageVector<ReportedLock> locks_;
   std::uint32_t wait_count_ = 0;
+  std::vector<ReportedRange> ranges_{1};
   HugePageVector<ReportedTransaction> transactions_;
   HugePageVector<ReportedResource> resources_;
   HugePageHashMap<std::pair<NodeId, LockId>, std::uint32_t> wait_indexes_;

@@ -16,15 +16,26 @@ void LockQueues::destroy_lock(QueueHeads& heads, MasterLockIndex lock) {
   if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
     holders_.remove_holder(heads, lock, *held_mode);
   }
+  if (has_ranges(heads)) [[unlikely]] {
+    remove_from_range_queue(heads, lock);
+  }
   locks_.free(lock);
 }
 
+void LockQueues::destroy_contention(QueueHeads& heads) {
+  contentions_.free(holders_.get_contention(heads));
+  holders_.set_contention(heads, 0);
+}
+
 void LockQueues::withdraw_request(QueueHeads& heads, MasterLockIndex lock) {
-  const PoolIndex pending = std::exchange(locks_[lock].request, 0);
-  if (pending == 0) {
+  if (locks_[lock].request == 0) {
     return;
   }
   Contention& contention = get_contention(heads);
+  if (contention.range_queue != 0) [[unlikely]] {
+    ranges_.remove_request(contention.range_queue, lock);
+  }
+  const PoolIndex pending = std::exchange(locks_[lock].request, 0);
   const std::size_t mode_index = get_mode_index(requests_[pending].request.mode);
   if (requests_[pending].is_suspended) {
     contention.suspended.erase(requests_, pending);
@@ -39,10 +50,8 @@ void LockQueues::withdraw_request(QueueHeads& heads, MasterLockIndex lock) {
   }
   --contention.pending_counts[get_mode_index(requests_[pending].combined_mode)];
   requests_.free(pending);
-  if (contention.converting.is_empty() && contention.waiting.is_empty() &&
-      contention.deferred.is_empty() && contention.suspended.is_empty()) {
-    contentions_.free(holders_.get_contention(heads));
-    holders_.set_contention(heads, 0);
+  if (contention.has_no_request() && contention.range_queue == 0) {
+    destroy_contention(heads);
   }
 }
 
@@ -61,6 +70,10 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   // The held mode selects the queue of the lock's request.
   INTERLOCK_CHECK(locks_[lock].held_mode || !is_queued(lock), "lock={} is still waiting", lock);
   MasterLock& record = locks_[lock];
+  const PoolIndex range_queue = find_range_queue(heads);
+  if (range_queue != 0) [[unlikely]] {
+    ranges_.remove_holder(range_queue, lock);
+  }
   if (record.held_mode) {
     holders_.remove_holder(heads, lock, *record.held_mode);
   }
@@ -71,6 +84,9 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   record.is_revocable = is_revocable;
   record.prefix_notified_mode_index = 0;
   holders_.add_holder(heads, lock, mode, is_revocable);
+  if (range_queue != 0) [[unlikely]] {
+    ranges_.add_holder(range_queue, lock);
+  }
 }
 
 ModeMask LockQueues::get_counted_modes(const ModeCounts& counts) {
@@ -92,7 +108,11 @@ bool LockQueues::is_compatible_with_others(const QueueHeads& heads, MasterLockIn
   if (record.held_mode && record.links.next == lock) {
     other_modes &= ~get_mode_bit(*record.held_mode);  // It is the only holder of its mode.
   }
-  return (other_modes & get_conflict_mask(mode)) == 0;
+  const ModeMask conflicting_modes = other_modes & get_conflict_mask(mode);
+  return conflicting_modes == 0 ||
+         (has_ranges(heads) &&
+          ranges_.find_other_lock(find_range_queue(heads), RangeQueues::Role::held, lock,
+                                  conflicting_modes) == 0);
 }
 
 bool LockQueues::Contention::blocks_new_request(Mode mode, std::uint64_t sequence) const {
@@ -104,24 +124,37 @@ bool LockQueues::Contention::blocks_new_request(Mode mode, std::uint64_t sequenc
   return is_blocked;
 }
 
+bool LockQueues::is_behind_request(const QueueHeads& heads, MasterLockIndex lock, Mode mode,
+                                   std::uint64_t sequence) const {
+  const Contention& contention = get_contention(heads);
+  if (contention.range_queue != 0) [[unlikely]] {
+    return is_behind_overlapping_request(heads, lock, mode, sequence);
+  }
+  return locks_[lock].held_mode ? !contention.converting.is_empty()
+                                : contention.blocks_new_request(mode, sequence);
+}
+
 bool LockQueues::can_grant(const QueueHeads& heads, MasterLockIndex lock, Mode mode,
                            ModeMask excluded_modes, std::uint64_t sequence) const {
   const std::optional<Mode> held_mode = locks_[lock].held_mode;
   if (is_at_least(held_mode.value_or(Mode::NL), mode)) {
     return true;
   }
-  if (has_requests(heads)) {
-    const Contention& contention = get_contention(heads);
-    if (held_mode ? !contention.converting.is_empty()
-                  : contention.blocks_new_request(mode, sequence != 0 ? sequence : UINT64_MAX)) {
-      return false;
-    }
+  if (has_requests(heads) &&
+      is_behind_request(heads, lock, mode, sequence != 0 ? sequence : UINT64_MAX)) {
+    return false;
   }
-  return (excluded_modes & (get_mode_bit(mode) | (held_mode ? kUnknownRequest : 0))) == 0 &&
+  return (narrow_excluded_modes(lock, excluded_modes) &
+          (get_mode_bit(mode) | (held_mode ? kUnknownRequest : 0))) == 0 &&
          is_compatible_with_others(heads, lock, mode);
 }
 
-bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, Mode mode) const {
+bool LockQueues::has_irrevocable_conflict(const QueueHeads& heads, RangeView range,
+                                          Mode mode) const {
+  if (!range.is_whole()) {
+    return find_holder(heads, range, get_conflict_mask(mode),
+                       [](const MasterLock& holder) { return !holder.is_revocable; }) != 0;
+  }
   bool has_conflict = false;
   visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
     const PoolIndex last = holders_.get_holders(heads, held_mode).get_back(locks_);
@@ -172,7 +205,7 @@ void LockQueues::grant_request(QueueHeads& heads, MasterLockIndex lock, ModeRequ
 }
 
 PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
-                                     std::uint64_t sequence) {
+                                     std::uint64_t sequence, std::uint64_t deferred_sequence) {
   INTERLOCK_CHECK(locks_[lock].request == 0, "lock={} already has a request", lock);
   if (!has_requests(heads)) {
     holders_.set_contention(heads, contentions_.allocate());
@@ -180,8 +213,11 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   Contention& contention = get_contention(heads);
   const PoolIndex pending = requests_.allocate();
   const Mode combined_mode = combine_modes(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
-  requests_[pending] = {
-      .request = request, .lock = lock, .combined_mode = combined_mode, .sequence = sequence};
+  requests_[pending] = {.request = request,
+                        .lock = lock,
+                        .combined_mode = combined_mode,
+                        .sequence = sequence,
+                        .deferred_sequence = deferred_sequence};
   ++contention.pending_counts[get_mode_index(combined_mode)];
   locks_[lock].request = pending;
   if (sequence == 0) {
@@ -196,6 +232,9 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
     first_sequence =
         contention.waiting_counts[index]++ == 0 ? sequence : std::min(first_sequence, sequence);
   }
+  if (contention.range_queue != 0) [[unlikely]] {
+    ranges_.add_request(contention.range_queue, lock);
+  }
   return pending;
 }
 
@@ -204,8 +243,7 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
   INTERLOCK_CHECK(!request.has_flag(kNoWait), "lock={} queues a try-lock", lock);
   const PoolIndex pending =
       insert_request(heads, lock, request, sequence != 0 ? sequence : ++last_sequence_);
-  const Mode combined_mode = requests_[pending].combined_mode;
-  INTERLOCK_CHECK(!has_revocable_lock(heads, get_recalled_modes(get_mode_bit(combined_mode))),
+  INTERLOCK_CHECK(!needs_recall(heads, lock, requests_[pending].combined_mode),
                   "a local grant could overtake the queued request of lock={}", lock);
   const Contention& contention = get_contention(heads);
   report_queued(contention, pending);
@@ -215,6 +253,9 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
 
 void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIndex pending) {
   const PendingRequest& conversion = requests_[pending];
+  if (contention.range_queue != 0 && locks_[conversion.lock].held_mode) [[unlikely]] {
+    report_overtaken_waiters(contention, conversion.lock);
+  }
   bool blocks_other_conversion = false;
   visit_modes(get_conflict_mask(locks_[conversion.lock].held_mode.value_or(Mode::NL)),
               [&](Mode mode) {
@@ -232,11 +273,18 @@ void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIn
   PendingRequest& pending = requests_[locks_[lock].request];
   INTERLOCK_CHECK(pending.request.has_flag(kBehindWrites) && pending.request.mode == request.mode,
                   "lock={} mode={}", lock, get_mode_name(request.mode));
+  const PoolIndex range_queue = find_range_queue(heads);
+  if (range_queue != 0) {
+    ranges_.remove_request(range_queue, lock);
+  }
   ModeCounts& counts = get_contention(heads).pending_counts;
   --counts[get_mode_index(pending.combined_mode)];
   pending.combined_mode = combine_modes(locks_[lock].held_mode.value_or(Mode::NL), request.mode);
   ++counts[get_mode_index(pending.combined_mode)];
   pending.request = request;
+  if (range_queue != 0) {
+    ranges_.add_request(range_queue, lock);
+  }
 }
 
 [[gnu::noinline]] void LockQueues::report_position(const QueueHeads& heads, PoolIndex lock) {
@@ -249,7 +297,7 @@ void LockQueues::notify_blockers_of_new_request(QueueHeads& heads, PoolIndex loc
   const std::size_t mode_index = get_mode_index(mode);
   const std::uint32_t same_mode_count =
       contention.converting_counts[mode_index] + contention.waiting_counts[mode_index];
-  if (same_mode_count == 1) {
+  if (same_mode_count == 1 || contention.range_queue != 0) {
     notify_blockers(heads, lock, mode);
   } else if (same_mode_count == 2) {
     // The first request for this mode notified every blocker except its own lock.
@@ -259,6 +307,11 @@ void LockQueues::notify_blockers_of_new_request(QueueHeads& heads, PoolIndex loc
 }
 
 void LockQueues::report_queued(const Contention& contention, PoolIndex pending) {
+  if (const PoolIndex lock = requests_[pending].lock;
+      !get_range(lock).is_whole() && !locks_[lock].held_mode) [[unlikely]] {
+    return listener_.handle_queued(requests_[pending],
+                                   ranges_.fix_conversion_sequence(contention.range_queue, lock));
+  }
   const PoolIndex first_waiter = contention.waiting.get_front();
   listener_.handle_queued(requests_[pending], first_waiter != 0 ? requests_[first_waiter].sequence
                                                                 : last_sequence_ + 1);
@@ -280,6 +333,9 @@ PoolIndex LockQueues::find_next_request(const Contention& contention) const {
 
 std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_count,
                                        ModeMask excluded_modes) {
+  if (has_ranges(heads)) [[unlikely]] {
+    return grant_ready_requests(heads, max_count, excluded_modes);
+  }
   std::uint32_t count = 0;
   for (; count < max_count && has_requests(heads); ++count) {
     const PoolIndex front = find_next_request(get_contention(heads));
@@ -310,7 +366,9 @@ ModeMask LockQueues::take_pending_notices(const QueueHeads& heads, MasterLockInd
     const std::uint32_t own_count =
         is_converting && requests_[record.request].request.mode == mode ? 1 : 0;
     if (contention.converting_counts[index] + contention.waiting_counts[index] > own_count &&
-        (get_conflict_mask(*record.held_mode) & ~record.notified_modes & get_mode_bit(mode)) != 0) {
+        (get_conflict_mask(*record.held_mode) & ~record.notified_modes & get_mode_bit(mode)) != 0 &&
+        (contention.range_queue == 0 ||
+         ranges_.overlaps_queued_request(contention.range_queue, lock, mode))) {
       blocked_modes |= get_mode_bit(mode);
       record.notified_modes |= get_modes_up_to(mode);
     }
@@ -323,17 +381,25 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
               [&](Mode mode) { listener_.handle_blocking(lock, mode); });
 }
 
+void LockQueues::notify_blocker(PoolIndex lock, Mode mode) {
+  if (MasterLock& record = locks_[lock]; (record.notified_modes & get_mode_bit(mode)) == 0) {
+    record.notified_modes |= get_modes_up_to(mode);
+    listener_.handle_blocking(lock, mode);
+  }
+}
+
 [[gnu::noinline]] void LockQueues::notify_blockers(QueueHeads& heads, PoolIndex requester,
                                                    Mode mode) {
-  const auto notify_blocker = [&](PoolIndex lock) {
-    MasterLock& record = locks_[lock];
-    if (lock != requester && (record.notified_modes & get_mode_bit(mode)) == 0) {
-      record.notified_modes |= get_modes_up_to(mode);
-      listener_.handle_blocking(lock, mode);
+  if (has_ranges(heads)) {
+    return notify_overlapping_blockers(heads, requester, mode);
+  }
+  const auto notify_other_lock = [&](PoolIndex lock) {
+    if (lock != requester) {
+      notify_blocker(lock, mode);
     }
   };
   visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
-    visit_revocable(heads, get_mode_bit(held_mode), notify_blocker);
+    visit_revocable(heads, get_mode_bit(held_mode), notify_other_lock);
     if (locks_[requester].held_mode == held_mode && !locks_[requester].is_revocable) {
       force_held_mode(heads, requester, held_mode);  // Moves it behind the notified prefix.
     }
@@ -347,7 +413,7 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
     }
     for (PoolIndex lock = first_unvisited; lock != 0 && lock != requester;
          lock = holders.get_next(locks_, lock)) {
-      notify_blocker(lock);
+      notify_blocker(lock, mode);
       locks_[lock].prefix_notified_mode_index = get_mode_index(mode);
     }
   });
@@ -355,13 +421,23 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
 
 [[gnu::noinline]] void LockQueues::defer_request(QueueHeads& heads, PoolIndex lock,
                                                  ModeRequest request, std::uint64_t sequence) {
-  const PoolIndex pending = insert_request(heads, lock, request, 0);
-  requests_[pending].deferred_sequence = sequence != 0 ? sequence : ++last_sequence_;
+  insert_request(heads, lock, request, 0, sequence != 0 ? sequence : ++last_sequence_);
   if (can_wait(lock, request)) {
     Contention& contention = get_contention(heads);
     (locks_[lock].held_mode ? contention.deferred_conversion_modes
                             : contention.deferred_new_modes) |= get_mode_bit(request.mode);
   }
+}
+
+PoolIndex LockQueues::take_decidable_request(const QueueHeads& heads) {
+  const PoolIndex pending = find_first_deferred(heads);
+  if (pending != 0 && has_ranges(heads)) {
+    return take_ready_deferred(heads);
+  }
+  return pending == 0 ||
+                 needs_recall(heads, requests_[pending].lock, requests_[pending].combined_mode)
+             ? 0
+             : pending;
 }
 
 bool LockQueues::can_wait(PoolIndex lock, ModeRequest request) const {
@@ -382,12 +458,6 @@ void LockQueues::suspend_deferred(Contention& contention, PoolIndex pending) {
   requests_[pending].is_suspended = true;
 }
 
-bool LockQueues::is_new_request_blocked(const QueueHeads& heads, Mode mode,
-                                        std::uint64_t sequence) const {
-  return (get_held_modes(heads) & get_conflict_mask(mode)) != 0 ||
-         get_contention(heads).blocks_new_request(mode, sequence);
-}
-
 std::vector<PendingRequest> LockQueues::copy_requests(const RequestList& queue) const {
   std::vector<PendingRequest> copies;
   queue.visit_all(requests_, [&](PoolIndex pending) { copies.push_back(requests_[pending]); });
@@ -403,7 +473,8 @@ bool LockQueues::enqueue_blocked_suspended(QueueHeads& heads) {
   const auto has_blocked_request = [&](Mode mode) {
     const std::uint64_t sequence =
         get_contention(heads).last_suspended_sequences[get_mode_index(mode)];
-    return sequence != 0 && is_new_request_blocked(heads, mode, sequence);
+    return sequence != 0 && ((get_held_modes(heads) & get_conflict_mask(mode)) != 0 ||
+                             get_contention(heads).blocks_new_request(mode, sequence));
   };
   if (std::ranges::none_of(kAllModes, has_blocked_request)) {
     return false;
@@ -418,7 +489,8 @@ bool LockQueues::enqueue_blocked_suspended(QueueHeads& heads) {
 }
 
 void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pending) {
-  if (is_new_request_blocked(heads, pending.request.mode, pending.deferred_sequence)) {
+  if (!is_compatible_with_others(heads, pending.lock, pending.request.mode) ||
+      is_behind_request(heads, pending.lock, pending.request.mode, pending.deferred_sequence)) {
     return enqueue_at_deferred_sequence(heads, pending);
   }
   Contention& contention = get_contention(heads);
@@ -431,7 +503,10 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
   }
 }
 
-[[gnu::noinline]] void LockQueues::enqueue_blocked_deferred(QueueHeads& heads) {
+[[gnu::noinline]] void LockQueues::enqueue_blocked_deferred(QueueHeads& heads, PoolIndex lock) {
+  if (has_ranges(heads)) {
+    return enqueue_blocked_overlapping(heads, lock);
+  }
   // Each round may block further requests.
   while (has_requests(heads)) {
     Contention& contention = get_contention(heads);
@@ -466,8 +541,14 @@ void LockQueues::enqueue_or_suspend(QueueHeads& heads, const PendingRequest& pen
 void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest request,
                                  std::uint64_t sequence) {
   reserve_sequences(sequence);
-  insert_request(heads, lock, request, sequence);
+  const PoolIndex pending = insert_request(heads, lock, request, sequence);
   notify_blockers_of_new_request(heads, lock, request.mode);
+  const Contention& contention = get_contention(heads);
+  if (contention.range_queue != 0 && locks_[lock].held_mode) {
+    report_overtaken_waiters(contention, lock);
+  } else if (!get_range(lock).is_whole() && !contention.converting.is_empty()) {
+    report_queued(contention, pending);
+  }
 }
 
 void LockQueues::clear() {
@@ -475,6 +556,7 @@ void LockQueues::clear() {
   holders_.clear();
   requests_.clear();
   contentions_.clear();
+  ranges_.clear();
 }
 
 void LockQueues::sort_queue(RequestList& queue) {
@@ -499,7 +581,7 @@ void LockQueues::decide_requests_ahead_of_waiters(QueueHeads& heads, ModeMask ex
   const std::uint64_t last_sequence = requests_[contention.waiting.get_back(requests_)].sequence;
   for (const PendingRequest& pending : copy_requests(contention.deferred)) {
     if (pending.deferred_sequence > last_sequence ||
-        has_revocable_lock(heads, get_recalled_modes(get_mode_bit(pending.combined_mode)))) {
+        needs_recall(heads, pending.lock, pending.combined_mode)) {
       break;
     }
     if (!can_wait(pending.lock, pending.request)) {
@@ -530,6 +612,9 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
   decide_requests_ahead_of_waiters(heads, excluded_modes);
   sort_queue(get_contention(heads).converting);
   sort_queue(get_contention(heads).waiting);
+  if (has_ranges(heads)) {
+    wake_all_requests(get_contention(heads));
+  }
   grant_queued(heads, UINT32_MAX, excluded_modes);
   if (!has_requests(heads)) {
     return;

@@ -77,8 +77,8 @@ bool Master::can_restore_lock(const Resource& resource, const RestoreMessage& me
   };
   return (resource.is_frozen || is_witnessed) && (message.held_mode || has_position) &&
          (!message.value || message.held_mode > Mode::CR) &&
-         (message.is_persistent ||
-          queues_.find_holder(resource.queues, conflicting_modes, excludes_others) == 0);
+         (message.is_persistent || queues_.find_holder(resource.queues, message.range.value,
+                                                       conflicting_modes, excludes_others) == 0);
 }
 
 void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& message) {
@@ -86,7 +86,10 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   if (!can_restore_lock(resource, message)) {
     // A guard has replaced the lock, so it stayed bound to a master that handed the resource over.
     if (message.is_persistent && !message.request && message.held_mode > Mode::NL) {
-      return restore_lock(resource_index, {message.route, message.lock, Mode::NL});
+      return restore_lock(resource_index, {.route = message.route,
+                                           .lock = message.lock,
+                                           .held_mode = Mode::NL,
+                                           .range = message.range});
     }
     finish_operation(resource_index);
     throw ProtocolError("a restored lock contradicts the queues of its resource");
@@ -102,7 +105,8 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   const MemberId owner = message.route.origin;
   resource.has_outdated_records |=
       resource.excluded_modes != 0 && context_.view.is_demoted(get_node(owner));
-  const PoolIndex lock = create_lock(resource_index, owner, message.lock, message.is_persistent);
+  const PoolIndex lock =
+      create_lock(resource_index, owner, message.lock, message.is_persistent, message.range.value);
   context_.send(owner, BoundMessage{lock, message.lock});
   if (message.held_mode) {
     queues_.force_held_mode(resource.queues, lock, *message.held_mode);
@@ -120,7 +124,7 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
     serve_requests(resource_index);
   }
   if (resource.is_frozen) {
-    queues_.enqueue_blocked_deferred(resource.queues);
+    queues_.enqueue_blocked_deferred(resource.queues, lock);
   }
   if (message.request) {
     update_resource(resource_index);
@@ -128,7 +132,8 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   finish_operation(resource_index);
 }
 
-void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord record, bool is_exact) {
+void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord record, RangeView range,
+                         bool is_exact) {
   check_expired(owner);
   QueueHeads& heads = resources_[resource].queues;
   const auto is_member = [this](const MasterLock& lock) {
@@ -138,8 +143,8 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   const auto may_be_adopted = [&](const MasterLock& lock) {
     return is_member(lock) && lock.is_persistent && record.is_persistent;
   };
-  is_exact |=
-      queues_.find_holder(heads, get_mode_bit(record.mode) & kWriterModes, may_be_adopted) != 0;
+  is_exact |= queues_.find_holder(heads, range, get_mode_bit(record.mode) & kWriterModes,
+                                  may_be_adopted) != 0;
   // A guard is granted beside any lock, so it does not show that the record is outdated.
   const auto rules_out_record = [&](const MasterLock& lock) {
     return is_member(lock) && !may_be_guard(lock);
@@ -147,13 +152,13 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   Mode mode = Mode::NL;
   visit_modes(get_modes_up_to(record.mode), [&](Mode candidate) {
     if (is_exact ||
-        queues_.find_holder(heads, get_conflict_mask(candidate), rules_out_record) == 0) {
+        queues_.find_holder(heads, range, get_conflict_mask(candidate), rules_out_record) == 0) {
       mode = combine_modes(mode, candidate);
     }
   });
   if (is_retained(mode, record.is_persistent) &&
       (record.is_persistent || !reports_.is_repaired(owner))) {
-    const PoolIndex lock = create_lock(resource, owner, LockId::none, record.is_persistent);
+    const PoolIndex lock = create_lock(resource, owner, LockId::none, record.is_persistent, range);
     queues_.force_held_mode(heads, lock, mode);
     queues_.get_lock(lock).has_invalidated_value = is_exact;
     queues_.get_lock(lock).is_upper_bound =
@@ -251,8 +256,9 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   INTERLOCK_CHECK(resource.excluded_modes == 0, "resource={} has unreported locks", resource_index);
   const ModeRequest request = message.request;
   const ModeMask conflicting_modes = get_conflict_mask(request.mode);
+  const RangeView range = message.range.value;
   const PoolIndex lock = create_lock(resource_index, message.route.origin, message.lock,
-                                     request.has_flag(kPersistent));
+                                     request.has_flag(kPersistent), range);
   const Adoption adoption = message.adoption.value_or(Adoption());
   const bool is_guard = adoption.kind == AdoptionKind::guard;
   const auto is_plain_match = [&](const MasterLock& holder) {
@@ -262,7 +268,7 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   const bool ignores_guards =
       adoption.kind == AdoptionKind::beside_orphans &&
       (resource.is_frozen ||
-       queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
+       queues_.find_covering_holder(resource.queues, range, is_plain_match) != 0);
   const auto blocks_adoption = [&](const MasterLock& holder) {
     const bool is_member = context_.view.contains(holder.owner);
     if (!is_member) {
@@ -279,16 +285,18 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
       request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
       adoption.kind == AdoptionKind::by_name &&
       ((resource.is_frozen && request.mode == Mode::CW) ||
-       queues_.find_holder(resource.queues, kAllModesMask, is_plain_match) != 0);
+       queues_.find_covering_holder(resource.queues, range, is_plain_match) != 0);
   // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
   const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
   if (is_ambiguous || may_be_retained ||
-      queues_.find_holder(resource.queues, conflicting_modes, blocks_adoption) != 0) {
+      queues_.find_holder(resource.queues, range, conflicting_modes, blocks_adoption) != 0) {
     refuse_request(lock, request);
   } else {
     const bool has_replaced_lock = is_guard && end_replaced_lock(lock, adoption, request.mode);
-    queues_.visit_holders(resource.queues, kWriterModes,
-                          [this](PoolIndex holder) { invalidate_departed_write(holder); });
+    if (range.is_whole()) {
+      queues_.visit_holders(resource.queues, kWriterModes,
+                            [this](PoolIndex holder) { invalidate_departed_write(holder); });
+    }
     if (can_write_value(request.mode) && !has_replaced_lock) {
       set_value(resource, std::nullopt);
     }

@@ -37,24 +37,28 @@ WitnessRecord WitnessLink::make_witness_record(PoolIndex lock) const {
     return;
   }
   record.is_witnessed = !witness_record.is_empty();
-  send_to_witness(*witness,
-                  {lock, witness_record, acknowledge, resources_[record.resource].name.get_view()});
+  send_to_witness(*witness, {lock,
+                             witness_record,
+                             acknowledge,
+                             resources_[record.resource].name.get_view(),
+                             {queues_.get_range(lock)}});
 }
 
 void WitnessLink::report_retained_lock(PoolIndex lock) {
   MasterLock& record = queues_.get_lock(lock);
   record.is_witnessed = true;
   send_departed_record(record.owner, lock, resources_.get_name(record.resource),
-                       make_witness_record(lock));
+                       make_witness_record(lock), queues_.get_range(lock));
 }
 
 [[gnu::noinline]] void WitnessLink::send_departed_record(MemberId owner, MasterHandle handle,
                                                          const HashedName& name,
-                                                         WitnessRecord witness_record) {
+                                                         WitnessRecord witness_record,
+                                                         RangeView range) {
   if (const auto witness = shard_map_.find_successor(get_shard(name), context_.get_local_node());
       witness && context_.view.has_departure(owner)) {
     context_.outbox.send(*witness,
-                         DepartedRecordMessage{owner, handle, witness_record, name.bytes});
+                         DepartedRecordMessage{owner, handle, witness_record, name.bytes, {range}});
   }
 }
 

@@ -51,7 +51,8 @@ void WitnessTable::handle_message(MemberId sender, const DepartedRecordMessage& 
   if (!record_set) {
     record_set = std::make_unique<WitnessRecordSet>(message.owner, /*is_exact=*/true);
   }
-  record_set->apply_record({message.handle, message.witness_record, false, message.name});
+  record_set->apply_record(
+      {message.handle, message.witness_record, false, message.name, message.range});
 }
 
 void WitnessTable::handle_message(MemberId sender, const DepartedRecordsCompleteMessage& message) {

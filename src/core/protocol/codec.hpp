@@ -6,6 +6,8 @@
 // An aggregate that is nested in a message, which has a `kType`, starts with its LEB128 size. So a
 // later version may append an AddedField to each, and the decoder ignores the excess.
 //
+// A key range is a string. A KeyRange, which ends a public struct, counts as an AddedField.
+//
 // Elsewhere, as in the stored formats, only an aggregate whose last field is `UnknownFields
 // unknown_fields` has a size, and the excess is kept in that field. If released versions stored it
 // with fewer fields, `kRequiredFieldCount` is their number, and the others keep their defaults.
@@ -25,6 +27,7 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/key_range.hpp"
 #include "protocol/protocol_version.hpp"
 #include "protocol/unknown_fields.hpp"
 
@@ -111,6 +114,12 @@ struct Encoder {
       for (const auto& element : value) {
         write_value(element);
       }
+    } else if constexpr (std::is_same_v<Type, RangeView>) {
+      write_value(value.get_bytes());
+    } else if constexpr (std::is_same_v<Type, EncodedRange>) {
+      write_value(value.get_view());
+    } else if constexpr (std::is_same_v<Type, KeyRange>) {
+      write_value(AddedField<kRangeProtocolVersion, EncodedRange>{*encode_range(value)});
     } else if constexpr (std::is_same_v<Type, UnknownFields>) {
       sink(value.bytes.data(), value.bytes.size());
     } else if constexpr (Added<Type>) {
@@ -172,7 +181,7 @@ std::string encode(const Type& value, std::uint32_t version = kAllVersions) {
 }
 
 // Reads values from a byte range. A decoded string_view points into that range. Checks bounds,
-// booleans and modes; the caller checks the range of other enumerations.
+// booleans, modes and key ranges; the caller checks the range of other enumerations.
 class Decoder {
  public:
   explicit Decoder(std::string_view bytes) : bytes_(bytes) {}
@@ -214,6 +223,12 @@ class Decoder {
       for (std::size_t count = read_count(); count != 0; --count) {
         read_value<IsInMessage>(value.emplace_back());
       }
+    } else if constexpr (std::is_same_v<Type, RangeView>) {
+      value = read_range();
+    } else if constexpr (std::is_same_v<Type, EncodedRange>) {
+      value = EncodedRange(read_range());
+    } else if constexpr (std::is_same_v<Type, KeyRange>) {
+      value = is_exhausted() ? KeyRange() : decode_range(read_range());
     } else if constexpr (std::is_same_v<Type, UnknownFields>) {
       value.bytes = take_bytes(bytes_.size());
     } else if constexpr (codec_detail::Added<Type>) {
@@ -260,6 +275,14 @@ class Decoder {
       throw_error("a boolean or mode field is out of range");
     }
     return byte;
+  }
+
+  RangeView read_range() {
+    const RangeView range(take_bytes(read_count()));
+    if (!range.is_valid()) [[unlikely]] {
+      throw_error("a key range is malformed, empty or reversed");
+    }
+    return range;
   }
 
   std::size_t read_count() {

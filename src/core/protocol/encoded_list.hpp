@@ -31,9 +31,13 @@ class EncodedList {
   }
 
   // A list is transferred as its bytes. Moves the next ones to `output`, and returns their number.
-  std::size_t take_bytes(std::span<char> output) {
+  // Without `has_ranges` they are for a reader from before range locks, and cannot be decoded here.
+  std::size_t take_bytes(std::span<char> output, bool has_ranges = true) {
     if (chunks_.empty()) {
       return 0;
+    }
+    if (!has_ranges && taken_size_ == 0) {
+      chunks_.front() = copy_without_ranges(*chunks_.front());
     }
     const std::string_view chunk = chunks_.front()->get_bytes();
     const std::size_t size = chunk.copy(output.data(), output.size(), taken_size_);
@@ -80,6 +84,20 @@ class EncodedList {
   static constexpr std::size_t kMaxMappingThreshold = std::size_t{32} << 20;
 
   static constexpr std::size_t kMinChunkSize = 256 * 1024;
+
+  static std::shared_ptr<ByteQueue> copy_without_ranges(const ByteQueue& chunk) {
+    auto copy = std::make_shared<ByteQueue>();
+    const auto append = [&copy](const void* data, std::size_t size) {
+      copy->append({static_cast<const char*>(data), size});
+    };
+    Element element;
+    for (Decoder decoder(chunk.get_bytes()); !decoder.is_exhausted();) {
+      decoder.read(element);
+      element.range = {};
+      encode_value(element, append, kRangeProtocolVersion - 1);
+    }
+    return copy;
+  }
 
   std::deque<std::shared_ptr<ByteQueue>> chunks_;
   std::size_t taken_size_ = 0;  // Of the first chunk.

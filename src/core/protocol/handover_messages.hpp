@@ -71,6 +71,7 @@ struct TransferredLock {
   bool is_persistent = false;
   std::optional<ModeRequest> request;
   std::uint64_t sequence = 0;  // The position of `request`.
+  AddedField<8, RangeView> range;
 };
 
 // The receiver is now the master of these resources.

@@ -29,6 +29,7 @@ struct LockChange {
   std::string name;  // Only with `raise`.
   LockId lock = LockId::none;
   MasterHandle handle = 0;  // Of `lock`, or 0 if it is not bound.
+  AddedField<8, EncodedRange> range;
 };
 
 struct GroupDescription {
@@ -63,6 +64,7 @@ struct ClaimRequest {
   bool is_joined = false;
   std::vector<MemberId> recoveries;         // Those that the handler is running.
   MemberId listed_member = MemberId::none;  // The last one whose retained locks it has listed.
+  AddedField<8, EncodedRange> range;
 };
 
 // One part of a LockQuery. With `departed`, it instead ends that member's locks on `name`.

@@ -190,7 +190,9 @@ void HandoverSender::begin_round() {
       if (get_node(record.owner) == destination) {
         const WitnessRecord bound = master_.get_witness_link().make_witness_record(lock);
         if (!bound.is_empty()) {
-          message.records.push_back({.witness_record = bound, .name = resource.name.get_view()});
+          message.records.push_back({.witness_record = bound,
+                                     .name = resource.name.get_view(),
+                                     .range = {queues.get_range(lock)}});
         }
       }
     });

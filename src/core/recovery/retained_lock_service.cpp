@@ -1,12 +1,14 @@
 #include "recovery/retained_lock_service.hpp"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
 
 namespace interlock {
 namespace {
 
-// With names of kMaxNameSize, a report stays below kMaxPayloadSize.
-constexpr std::size_t kMaxReportedLockCount = 512;
+// With the longest names and ranges, a report stays below kMaxPayloadSize.
+constexpr std::size_t kMaxReportedLockCount = 448;
 // One report covers this many slices of records, most of which are only read.
 constexpr std::uint32_t kScannedSliceCount = 8;
 
@@ -56,7 +58,8 @@ void RetainedLockService::answer_query(MemberId sender, const RetainedLockQuery&
     report.next_cursor = queues_.get_locks().scan(*report.next_cursor, 1, [&](PoolIndex lock) {
       if (const MasterLock& record = queues_.get_lock(lock); record.owner == query.owner) {
         report.locks.push_back({std::string(resources_[record.resource].name.get_view()),
-                                record.held_mode.value_or(Mode::NL), record.is_persistent});
+                                record.held_mode.value_or(Mode::NL), record.is_persistent,
+                                decode_range(queues_.get_range(lock))});
       }
     });
   }
@@ -76,14 +79,17 @@ void RetainedLockService::check_requests() {
         is_at_least(record.held_mode.value_or(Mode::NL), pending.request.mode)) {
       return;
     }
-    const Blockage blockage = get_blockage(record.resource);
+    const bool has_ranges = queues_.has_ranges(resources_[record.resource].queues);
+    const Blockage blockage = has_ranges ? Blockage() : get_blockage(record.resource);
     // A deferred request may still be granted, and is checked again if it is queued.
     const bool is_behind_blocked_request =
         pending.sequence != 0 &&
         (record.held_mode ? blockage.conversion_sequence < pending.sequence
                           : blockage.conversion_sequence != UINT64_MAX ||
                                 blockage.waiter_sequence < pending.sequence);
-    if (is_behind_blocked_request || (blockage.modes & get_mode_bit(pending.request.mode)) != 0) {
+    if (has_ranges ? is_range_blocked(pending.lock)
+                   : is_behind_blocked_request ||
+                         (blockage.modes & get_mode_bit(pending.request.mode)) != 0) {
       master_.get_witness_link().send_to_owner(
           record.owner, record.resource, RetainedLockConflict{record.id, pending.request.attempt});
     }
@@ -95,8 +101,10 @@ void RetainedLockService::check_requests() {
     const MasterLock& record = queues_.get_lock(lock);
     check_request(record.request);
     // The first conversion that waits for the recovery goes ahead of every new request.
-    if (record.held_mode && queues_.get_requests()[record.request].sequence ==
-                                get_blockage(record.resource).conversion_sequence) {
+    if (record.held_mode && (queues_.has_ranges(resources_[record.resource].queues)
+                                 ? is_range_blocked(lock)
+                                 : queues_.get_requests()[record.request].sequence ==
+                                       get_blockage(record.resource).conversion_sequence)) {
       queues_.visit_waiters(resources_[record.resource].queues, check_request);
     }
   }
@@ -110,24 +118,55 @@ void RetainedLockService::check_requests() {
   }
 }
 
-RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resource_index) const {
-  const Resource& resource = resources_[resource_index];
-  Blockage blockage;
-  const std::vector<Departure>& departures = context_.view.departures;
+bool RetainedLockService::may_lack_retained_lock(const Resource& resource) const {
   const auto has_unreported_locks = [this](const Departure& departure) {
     return departure.needs_recovery && !reports_.has_reported(departure.member);
   };
-  if (resource.is_frozen && std::ranges::any_of(departures, has_unreported_locks) &&
-      reports_.have_all_reported_or_expired()) {
-    blockage.modes = kAllModesMask;  // A failed incarnation may have had any lock on it.
+  return resource.is_frozen &&
+         std::ranges::any_of(context_.view.departures, has_unreported_locks) &&
+         reports_.have_all_reported_or_expired();
+}
+
+bool RetainedLockService::is_awaiting_recovery(const MasterLock& holder) const {
+  if (context_.view.contains(holder.owner) || !reports_.is_expired(holder.owner)) {
+    return false;
   }
-  queues_.visit_holders(resource.queues, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {
-    const MasterLock& record = queues_.get_lock(lock);
-    if (context_.view.contains(record.owner) || !reports_.is_expired(record.owner)) {
-      return;
+  const std::vector<Departure>& departures = context_.view.departures;
+  const auto departure = std::ranges::find(departures, holder.owner, &Departure::member);
+  return departure != departures.end() && departure->needs_recovery;
+}
+
+bool RetainedLockService::is_range_blocked(PoolIndex lock) const {
+  const Resource& resource = resources_[queues_.get_lock(lock).resource];
+  if (may_lack_retained_lock(resource)) {
+    return true;
+  }
+  std::vector<PoolIndex> unvisited_locks{lock};
+  boost::unordered_flat_set<PoolIndex> seen_locks;
+  while (!unvisited_locks.empty()) {
+    const PoolIndex waiter = unvisited_locks.back();
+    unvisited_locks.pop_back();
+    const Mode mode = queues_.get_requests()[queues_.get_lock(waiter).request].request.mode;
+    if (queues_.find_holder(resource.queues, queues_.get_range(waiter), get_conflict_mask(mode),
+                            std::bind_front(&RetainedLockService::is_awaiting_recovery, this))) {
+      return true;
     }
-    const auto departure = std::ranges::find(departures, record.owner, &Departure::member);
-    if (departure != departures.end() && departure->needs_recovery) {
+    if (queues_.is_queued(waiter)) {
+      queues_.visit_requests_ahead(resource.queues, waiter, [&](PoolIndex other) {
+        if (seen_locks.insert(other).second) {
+          unvisited_locks.push_back(other);
+        }
+      });
+    }
+  }
+  return false;
+}
+
+RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resource_index) const {
+  const Resource& resource = resources_[resource_index];
+  Blockage blockage{may_lack_retained_lock(resource) ? kAllModesMask : ModeMask{0}};
+  queues_.visit_holders(resource.queues, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {
+    if (const MasterLock& record = queues_.get_lock(lock); is_awaiting_recovery(record)) {
       blockage.modes |= get_conflict_mask(record.held_mode.value_or(Mode::NL));
     }
   });

@@ -39,7 +39,13 @@ class RetainedLockService {
   bool can_check_requests() const;
   void answer_query(MemberId sender, const RetainedLockQuery& query);
   void check_requests();
+  // Whether a failed incarnation may have had any lock on `resource`.
+  bool may_lack_retained_lock(const Resource& resource) const;
+  bool is_awaiting_recovery(const MasterLock& holder) const;
   Blockage find_blockage(PoolIndex resource) const;
+  // For a resource with ranges: whether the request of `lock`, or one that it is behind, is
+  // blocked.
+  bool is_range_blocked(PoolIndex lock) const;
 
   NodeContext& context_;
   Master& master_;

@@ -27,6 +27,13 @@ class QueueTestDriver final : private QueueListener {
     serve_queues();
   }
 
+  // Precedes the lock's first request.
+  void create_range_lock(int number, const KeyRange& range) {
+    if (!range.is_whole()) {
+      queues_.set_range(heads_, get_or_create_lock(number), encode_range(range)->get_view());
+    }
+  }
+
   void cancel_request(int number) {
     if (!queues_.get_lock(locks_.at(number)).held_mode) {
       release_lock(number);
@@ -88,6 +95,7 @@ class QueueTestDriver final : private QueueListener {
 
   // Lock numbers and blocked modes, since the last call.
   std::vector<std::pair<int, Mode>> take_notices() { return std::exchange(notices_, {}); }
+  bool is_empty() const { return LockQueues::is_empty(heads_); }
   int get_conversion_deadlock_count() const { return conversion_deadlock_count_; }
   int get_provisional_grant_count() const { return provisional_grant_count_; }
 

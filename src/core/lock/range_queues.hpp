@@ -1,0 +1,167 @@
+// Who overlaps and who blocks whom, on the resources that have range locks.
+#pragma once
+
+#include "lock/holder_lists.hpp"
+#include "lock/interval_forest.hpp"
+#include "lock/pending_request.hpp"
+
+namespace interlock {
+
+// LockQueues keeps one queue here for a resource from its first range lock until its last lock of
+// any kind, and reports every change of its locks. A plain lock has the whole range.
+//
+// A request is examined again only when it may have become decidable. It *watches* one lock that
+// blocks it, and becomes *ready* when that lock changes.
+//
+// Invariant: a request is ready, watches a lock that blocks it, or waits for wake_request().
+//
+// Each operation takes O(log n) for every lock that it examines. Not thread-safe.
+class RangeQueues {
+ public:
+  // A lock is `held` in its held mode, and in one of the others while it has a request. An
+  // `unqueued` request is deferred or suspended, and counts with its combined mode.
+  enum class Role : std::uint8_t { held, converting, waiting, unqueued };
+
+  RangeQueues(const Pool<MasterLock>& locks, const Pool<PendingRequest>& requests)
+      : locks_(locks), requests_(requests) {}
+
+  RangeView get_range(PoolIndex lock) const { return ranges_.get_range(lock); }
+
+  PoolIndex create_queue() { return queues_.allocate(); }
+  void destroy_queue(PoolIndex queue) { queues_.free(queue); }
+  bool has_range_lock(PoolIndex queue) const { return queues_[queue].range_lock_count != 0; }
+
+  // Needs a lock that neither holds nor requests a mode.
+  void set_range(PoolIndex queue, PoolIndex lock, RangeView range);
+  // These follow the change that they add, and precede the one that they remove.
+  void add_holder(PoolIndex queue, PoolIndex lock);
+  void remove_holder(PoolIndex queue, PoolIndex lock);
+  void add_request(PoolIndex queue, PoolIndex lock);
+  void remove_request(PoolIndex queue, PoolIndex lock);
+  // Follows the removal of the lock's mode and request.
+  void remove_lock(PoolIndex queue, PoolIndex lock);
+
+  // Returns a lock that overlaps `range`, has `role` in one of `modes` and `matches`, or 0. A
+  // request must also have a position below `sequence`. `matches` must not change the queue.
+  template <typename Predicate>
+  PoolIndex find_lock(PoolIndex queue, Role role, RangeView range, ModeMask modes,
+                      std::uint64_t sequence, Predicate&& matches) const {
+    const auto& trees = queues_[queue].trees[static_cast<std::size_t>(role)];
+    for (; modes != 0; modes &= modes - 1) {
+      if (const PoolIndex lock =
+              forest_.find_record(trees[std::countr_zero(modes)], range, sequence, matches)) {
+        return lock;
+      }
+    }
+    return 0;
+  }
+  // The same for any lock but `lock` that overlaps it.
+  PoolIndex find_other_lock(PoolIndex queue, Role role, PoolIndex lock, ModeMask modes,
+                            std::uint64_t sequence = UINT64_MAX) const {
+    return find_lock(queue, role, get_range(lock), modes, sequence,
+                     [lock](PoolIndex other) { return other != lock; });
+  }
+  bool overlaps_queued_request(PoolIndex queue, PoolIndex lock, Mode mode) const {
+    return find_other_lock(queue, Role::waiting, lock, get_mode_bit(mode)) != 0 ||
+           find_other_lock(queue, Role::converting, lock, get_mode_bit(mode)) != 0;
+  }
+  // Calls visit(other) for each lock that find_other_lock() could return.
+  template <typename Visitor>
+  void visit_other_locks(PoolIndex queue, Role role, PoolIndex lock, ModeMask modes,
+                         Visitor&& visit) const {
+    find_lock(queue, role, get_range(lock), modes, UINT64_MAX, [&](PoolIndex other) {
+      if (other != lock) {
+        visit(other);
+      }
+      return false;
+    });
+  }
+
+  // Returns a queued request that overlaps the queued request of `lock`, is served before it and
+  // `matches`, or 0. See LockQueues::find_next_request() for kBehindWrites.
+  template <typename Predicate>
+  PoolIndex find_request_ahead(PoolIndex queue, PoolIndex lock, Predicate&& matches) const {
+    const RangeView range = get_range(lock);
+    const std::uint64_t sequence = get_request(lock).sequence;
+    if (locks_[lock].held_mode) {
+      return find_lock(queue, Role::converting, range, kAllModesMask, sequence, matches);
+    }
+    if (const PoolIndex waiter =
+            find_lock(queue, Role::waiting, range, kAllModesMask, sequence, matches)) {
+      return waiter;
+    }
+    const std::uint64_t last_sequence = std::max(sequence, get_watch(lock).conversion_sequence);
+    return find_lock(queue, Role::converting, range, kAllModesMask, UINT64_MAX,
+                     [&](PoolIndex converter) {
+                       const PendingRequest& conversion = get_request(converter);
+                       return (!conversion.request.has_flag(kBehindWrites) ||
+                               conversion.sequence <= last_sequence) &&
+                              matches(converter);
+                     });
+  }
+  // Returns a deferred request in one of `modes` that overlaps `lock` and precedes `sequence`, or
+  // 0.
+  PoolIndex find_deferred_lock(PoolIndex queue, PoolIndex lock, ModeMask modes,
+                               std::uint64_t sequence = UINT64_MAX) const;
+  // Returns the position of the last conversion that overlaps the queued new request of `lock`, or
+  // 0. The request then stays behind every overlapping conversion up to that position.
+  std::uint64_t fix_conversion_sequence(PoolIndex queue, PoolIndex lock);
+
+  // These return the lock of a ready request, which then waits for wake_request(), or 0.
+  PoolIndex take_ready_queued(PoolIndex queue) { return take_ready(queues_[queue].ready_queued); }
+  PoolIndex take_ready_deferred(PoolIndex queue) {
+    return take_ready(queues_[queue].ready_deferred);
+  }
+  // Needs a request that one of those has just returned.
+  void watch_blocker(PoolIndex lock, PoolIndex blocker);
+  void wake_request(PoolIndex queue, PoolIndex lock);
+
+  void clear();
+  void trim_memory(TrimBudget& budget);
+
+ private:
+  static constexpr std::size_t kRoleCount = 4;
+
+  // Of a lock that has had a request or a watcher.
+  struct Watch {
+    PoolIndex lock = 0;
+    ListLinks links;
+    IndexList<Watch> watchers;
+    IndexList<Watch>* list = nullptr;  // The list that contains its request, if any.
+    std::uint64_t conversion_sequence = 0;
+  };
+
+  struct Queue {
+    std::array<std::array<IntervalForest::Tree, kModeCount>, kRoleCount> trees{};
+    IndexList<Watch> ready_queued;
+    IndexList<Watch> ready_deferred;
+    std::uint32_t range_lock_count = 0;
+  };
+
+  const PendingRequest& get_request(PoolIndex lock) const {
+    return requests_[locks_[lock].request];
+  }
+  IntervalForest::Tree& get_tree(PoolIndex queue, Role role, Mode mode) {
+    return queues_[queue].trees[static_cast<std::size_t>(role)][get_mode_index(mode)];
+  }
+  IntervalForest::Tree& get_request_tree(PoolIndex queue, PoolIndex lock);
+  // Needs a lock with a request.
+  const Watch& get_watch(PoolIndex lock) const {
+    return watches_[watch_indexes_.get_element(lock)];
+  }
+  PoolIndex get_or_create_watch(PoolIndex lock);
+  // `list` may be null.
+  void move_watch(PoolIndex watch, IndexList<Watch>* list);
+  void wake_watchers(PoolIndex queue, PoolIndex lock);
+  PoolIndex take_ready(const IndexList<Watch>& list);
+
+  const Pool<MasterLock>& locks_;
+  const Pool<PendingRequest>& requests_;
+  RangeStore ranges_;
+  IntervalForest forest_{ranges_};
+  Pool<Queue> queues_;
+  Pool<Watch> watches_;
+  SparseArray<PoolIndex> watch_indexes_;  // By lock.
+};
+
+}  // namespace interlock
