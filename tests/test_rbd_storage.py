@@ -17,6 +17,7 @@ from support.cluster import BINARY, REPOSITORY, run_interlock
 from support.prepared_load import Progress, Transaction, prepare_transaction, verify_transactions
 from support.rbd_cluster import create_rbd_cluster, provide_ceph, start_rbd_cluster  # noqa: F401
 from support.voter_cluster import VOTER_IDS
+from support.voter_storage import OLDER_STORAGE, exchange_data, verify_refusal
 from support.waiting import TIMEOUT, wait_until
 
 # Debian's librbd is not instrumented.
@@ -95,6 +96,36 @@ def test_unsafe_settings_are_refused(ceph):
             verify_node_is_refused(cluster, message)
         cluster.config_file.write_text(text)
         cluster.start_node(0)
+
+
+@pytest.mark.parametrize("is_copy_current", [False, True])
+def test_joiner_refuses_a_copy_that_has_taken_the_name_of_the_image(ceph, is_copy_current):
+    with create_rbd_cluster(ceph, 2) as cluster:
+        cluster.start_disk()
+        cluster.start_node(0)
+        client, name = cluster.connect(0), get_image_name(cluster)
+        exchange_data(client, b"one")
+        run_rbd(ceph, "copy", "--no-progress", name, f"{POOL_NAME}/{name}-copy")
+        run_rbd(ceph, "rename", name, f"{POOL_NAME}/{name}-original")
+        run_rbd(ceph, "rename", f"{name}-copy", f"{POOL_NAME}/{name}")
+        if not is_copy_current:
+            exchange_data(client, b"two")
+        verify_refusal(cluster, 1, OLDER_STORAGE)
+        exchange_data(client, b"new")
+        run_rbd(ceph, "rename", name, f"{POOL_NAME}/{name}-copy")
+        run_rbd(ceph, "rename", f"{name}-original", f"{POOL_NAME}/{name}")
+        cluster.start_node(1)
+        assert exchange_data(cluster.connect(1), b"end")[0] == b"new"
+
+
+def test_rollback_to_a_snapshot_is_refused(ceph):
+    with start_rbd_cluster(ceph, 1) as cluster:
+        snapshot = f"{get_image_name(cluster)}@old"
+        run_rbd(ceph, "snap", "create", "--no-progress", snapshot)
+        exchange_data(cluster.connect(0), b"one")
+        cluster.kill_nodes(0)
+        run_rbd(ceph, "snap", "rollback", "--no-progress", snapshot)
+        verify_refusal(cluster, 0, OLDER_STORAGE)
 
 
 def test_status_reports_lost_redundancy(ceph):

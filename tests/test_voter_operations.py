@@ -14,14 +14,14 @@ import tomllib
 import pytest
 
 from support.cluster import BINARY, TOLERANT_TIMING, run_interlock
-from support.known_issues import BugReproducedError
 from support.operator_commands import get_codes
-from support.prepared_load import (Transaction, list_global_ids, prepare_transaction,
-                                   run_checked)
+from support.prepared_load import list_global_ids, run_checked
 from support.resp import RespClient, get_error_code
 from support.survival import check_survival
 from support.voter_cluster import (VOTER_IDS, attach_loop_device, create_voter_cluster,
                                    start_voter_cluster)
+from support.voter_storage import (OLDER_STORAGE, REVERTED_VOTERS, exchange_data, has_node_started,
+                                   prepare_orphan, revert_voters, verify_refusal)
 from support.waiting import TIMEOUT, wait_until
 
 # Unfences at once, and fences once the file `may-fence` exists.
@@ -29,27 +29,6 @@ AGENT = """#!/bin/sh
 case "$(cat)" in *action=on) exit 0 ;; esac
 test -e "$(dirname "$0")/may-fence"
 """
-
-
-def prepare_orphan(client, global_id):
-    prepare_transaction(client, Transaction(global_id, [f"{global_id}/row"]))
-    run_checked(client, "TXN.END", "ORPHAN")
-
-
-def exchange_data(client, value):
-    """Writes `value` under a lock. Returns the previous value and the fencing token."""
-    token = int(client.run_command("LOCK.TOKEN", client.acquire_lock("row", "EX")))
-    previous_value = client.run_command("DISK.READ", 0, len(value))
-    assert client.run_command("DISK.WRITE", 0, value, "row") == "OK"
-    assert client.run_command("UNLOCKALL") == 1
-    return previous_value, token
-
-
-def has_node_started(cluster, node_id):
-    """Starts the node, and waits until it serves its socket or has exited."""
-    process = cluster.spawn_node(node_id)
-    wait_until(lambda: process.poll() is not None or cluster.get_info(node_id), "the start ends")
-    return process.poll() is None
 
 
 def run_command(cluster, *arguments, status):
@@ -263,21 +242,12 @@ def test_node_refuses_a_second_copy_of_the_local_file():
         assert exchange_data(cluster.connect(1), b"two")[0] == b"one"
 
 
-@pytest.mark.bug("DISK-70")
 def test_stopped_cluster_refuses_an_older_copy_of_its_storage():
     with start_voter_cluster(1) as cluster:
         device_file, copy = copy_device_file(cluster)
         assert cluster.stop_node(0) == 0
         copy.rename(device_file)
-        if has_node_started(cluster, 0) and exchange_data(cluster.connect(0), b"two")[0] != b"one":
-            raise BugReproducedError("a confirmed write is missing")
-
-
-def revert_voters(cluster, states):
-    cluster.kill_voters(*VOTER_IDS)
-    for voter_id, state in zip(VOTER_IDS, states):
-        cluster.get_state_file(voter_id).write_bytes(state)
-        cluster.start_voter(voter_id)
+        verify_refusal(cluster, 0, OLDER_STORAGE)
 
 
 def test_node_that_has_noticed_reverted_voters_refuses_them_after_its_restart():
@@ -294,14 +264,12 @@ def test_node_that_has_noticed_reverted_voters_refuses_them_after_its_restart():
         assert value == b"one" and new_token > token
 
 
-@pytest.mark.bug("DISK-71")
 def test_stopped_cluster_refuses_reverted_voters():
     with start_voter_cluster(1) as cluster:
-        _, token = exchange_data(cluster.connect(0), b"one")
+        exchange_data(cluster.connect(0), b"one")
         cluster.kill_nodes(0)
         revert_voters(cluster, cluster.initial_states)
-        if has_node_started(cluster, 0) and exchange_data(cluster.connect(0), b"two")[1] <= token:
-            raise BugReproducedError("a fencing token is repeated")
+        verify_refusal(cluster, 0, REVERTED_VOTERS)
 
 
 def test_voter_that_cannot_store_its_state_exits_and_the_others_go_on():

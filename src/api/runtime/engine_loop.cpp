@@ -49,7 +49,8 @@ NodeStatus EngineLoop::run(MonotonicTime start_time, const std::function<void()>
       if (!unmapper.has_blocks()) {
         wait_for_input();
       }
-    } else if (!has_joined && engine_.get_membership().get_self() != MemberId::none) {
+    } else if (!has_joined && engine_.get_membership().get_self() != MemberId::none &&
+               driver_.is_admitted_to_storage()) {
       has_joined = true;
       page_.incarnation = get_incarnation(engine_.get_membership().get_self());
       page_.transaction_origin = static_cast<std::uint64_t>(engine_.get_membership().get_self());

@@ -1,6 +1,7 @@
 #include "runtime/io_driver.hpp"
 
 #include "backends/backends.hpp"
+#include "backends/stamped_backend.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::detail {
@@ -56,7 +57,22 @@ IoDriver::IoDriver(NodeResources& resources, Engine& engine, transport::Poller& 
           .max_packet_rate = config_.policy.max_packet_rate,
           .get_disk_run_id = [this] { return get_disk_run_id(); }},
       std::move(resources.listening_socket), poller, send_queue, listener, log_.get_logger());
-  storage_ = backends::open_storage_backend(config_, disk_positions_);
+  if (config_.has_voters()) {
+    auto storage = std::make_unique<backends::StampedBackend>(
+        config_, resources.engine_config.membership.node, [this] { tasks_.post_task([] {}); });
+    stamper_ = &storage->get_stamper();
+    storage_ = std::move(storage);
+  } else {
+    storage_ = backends::open_storage_backend(config_, disk_positions_);
+  }
+}
+
+bool IoDriver::is_admitted_to_storage() const {
+  return stamper_ == nullptr || stamper_->is_admitted();
+}
+
+std::string IoDriver::describe_storage_wait() const {
+  return stamper_ == nullptr ? "" : stamper_->describe_wait();
 }
 
 void IoDriver::post_control_reply(ControlReply reply) {
@@ -82,6 +98,10 @@ void IoDriver::send_output(MonotonicTime now) {
     transport_epoch_ = view.epoch;
     transport_->set_view(now, membership.get_self(), view);
   }
+  if (stamper_ != nullptr && membership.get_record_revision() != stamper_revision_) [[unlikely]] {
+    stamper_revision_ = membership.get_record_revision();
+    stamper_->observe_record(membership.get_self(), stamper_revision_, membership.get_record());
+  }
   Outbox& outbox = engine_.get_outbox();
   visit_nodes(outbox.get_pending_nodes(),
               [&](NodeId node) { transport_->send_messages(now, node, outbox.take_bytes(node)); });
@@ -99,7 +119,8 @@ void IoDriver::send_output(MonotonicTime now) {
     }
   }
   engine_.get_control_requests().clear();
-  if (!engine_.get_log_requests().empty() && !is_log_closed_) [[unlikely]] {
+  if (!engine_.get_log_requests().empty() && !is_log_closed_ && is_admitted_to_storage())
+      [[unlikely]] {
     send_log_requests();
   }
   for (const AgentRequest& request : engine_.take_agent_requests()) {
@@ -196,6 +217,7 @@ Status IoDriver::submit_operation(const Operation& operation, std::span<std::byt
 void IoDriver::close_connections() {
   agents_.stop_agents();
   transport_.reset();
+  stamper_ = nullptr;
   storage_.reset();
 }
 

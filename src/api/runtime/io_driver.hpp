@@ -11,6 +11,10 @@
 #include "shared_storage/storage_backend.hpp"
 #include "transport/transport.hpp"
 
+namespace interlock::backends {
+class Stamper;
+}  // namespace interlock::backends
+
 namespace interlock::detail {
 
 // What a node needs from its host before it can start.
@@ -47,7 +51,11 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }
   void set_send_delay(Duration delay) { transport_->set_send_delay(delay); }
 
-  // Follows the join. Throws std::system_error.
+  // With voters, a member first proves that it uses the cluster's storage.
+  bool is_admitted_to_storage() const;
+  // Returns what that proof waits for, or "".
+  std::string describe_storage_wait() const;
+  // Follows the join and that proof. Throws std::system_error.
   void open_data_device();
   Status submit_operation(const Operation& operation, std::span<std::byte> buffer,
                           Callback callback) override;
@@ -93,6 +101,8 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   std::uint32_t transport_epoch_ = 0;
   std::unique_ptr<transport::Transport> transport_;
   std::unique_ptr<shared_storage::StorageBackend> storage_;
+  backends::Stamper* stamper_ = nullptr;  // A part of storage_, if the cluster has voters.
+  std::uint64_t stamper_revision_ = 0;
   std::unique_ptr<shared_storage::DataDevice> log_device_;  // Exists while data_device_ does.
   bool is_log_closed_ = false;
   MonotonicTime next_log_failure_report_time_;

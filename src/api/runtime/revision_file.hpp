@@ -1,9 +1,6 @@
-// With voters, the highest revision of the membership record that a failed node had seen. It keeps
-// the restarted node from joining the older record of voters that were all reverted.
+// The highest revision of the membership record that a failed node of 0.4.0 had seen. That release
+// wrote no stamps, so only this file keeps the upgraded node from joining reverted voters.
 #pragma once
-
-#include <fmt/core.h>
-#include <unistd.h>
 
 #include "base/text.hpp"
 #include "config/cluster_config.hpp"
@@ -23,16 +20,6 @@ inline std::uint64_t load_seen_revision(const ClusterConfig& config, NodeId node
   return text.is_ok() && text->starts_with(prefix)
              ? parse_number(std::string_view(*text).substr(prefix.size()), UINT64_MAX).value_or(0)
              : 0;
-}
-
-inline Status store_seen_revision(const ClusterConfig& config, NodeId node,
-                                  std::uint64_t revision) {
-  if (revision <= load_seen_revision(config, node)) {
-    return {};
-  }
-  const std::filesystem::path path = get_revision_file(config, node);
-  ::unlink(path.c_str());
-  return posix::create_file(path, fmt::format("{} {}", config.cluster_id, revision), 0644);
 }
 
 }  // namespace interlock::detail

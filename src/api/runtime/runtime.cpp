@@ -309,7 +309,10 @@ Status Runtime::join(const NodeOptions& options) {
     std::string reason;
     const Duration previous_extension = extension;
     run_on_engine_thread([&](EngineLoop& loop) {
-      reason = loop.get_engine().get_membership().get_state_reason();
+      reason = loop.get_driver().describe_storage_wait();
+      if (reason.empty()) {
+        reason = loop.get_engine().get_membership().get_state_reason();
+      }
       extension = loop.get_engine().get_membership().get_required_join_duration();
     });
     if (extension == previous_extension) {
@@ -467,14 +470,6 @@ void Runtime::save_seen_disk_state() try {
                      membership.get_record().copy_without_events()};
     }
   });
-  if (config_.has_voters() && final_status_.state == NodeState::failed) {
-    if (const Status status =
-            store_seen_revision(config_, inspector_.node, membership.get_record_revision());
-        !status.is_ok()) {
-      log_.get_logger().warn("a restart of this node will not notice reverted voters: {}",
-                             status.get_message());
-    }
-  }
 } catch (const std::bad_alloc&) {
   threads_->record_exception();
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "arbiter/stamp.hpp"
 #include "base/time.hpp"
 #include "protocol/disk_control.hpp"
 
@@ -75,6 +76,8 @@ enum class Operation : std::uint8_t {
 
 // Every request is idempotent. Decoders ignore trailing bytes, so later versions can add fields.
 struct Request {
+  static constexpr std::size_t kRequiredFieldCount = 8;
+
   Operation operation = Operation::check_issuer;
   std::uint64_t id = 0;
   MemberId issuer = MemberId::none;
@@ -83,17 +86,23 @@ struct Request {
   Record record;
   std::vector<MemberId> fences;
   Slot slot;
+  // With these, a check_issuer also stores them and `fences`, and returns the voter's stamps. A
+  // voter of 0.4.0 only checks the issuer.
+  std::optional<Stamps> stamps;
 };
 
 enum class Outcome : std::uint8_t { ok, superseded, fenced };
 
 struct Reply {
+  static constexpr std::size_t kRequiredFieldCount = 5;
+
   std::uint64_t id = 0;
   Outcome outcome = Outcome::ok;
   VoterState state;  // Has record bytes and fences only where the operation needs them.
   std::vector<Slot> slots;
   // Of a fence: the voter has accepted no heartbeat of the target's node for this long.
   Duration renewal_age{};
+  Stamps stamps;  // Of register_run too.
 };
 
 // Each throws ProtocolError.

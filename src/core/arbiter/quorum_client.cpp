@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/codec.hpp"
+
 namespace interlock::arbiter {
 namespace {
 
@@ -50,12 +52,20 @@ void QuorumClient::submit_request(MonotonicTime now, ControlRequest request) {
   start_round(now, std::move(operation), std::move(round));
 }
 
+void QuorumClient::exchange_stamps(MonotonicTime now, ControlRequest request,
+                                   StampExchange exchange) {
+  start_round(
+      now,
+      {.request = std::move(request), .deadline = now + std::max(kStoreTimeout, read_timeout_)},
+      {.fences = std::move(exchange.fences), .stamps = std::move(exchange.stamps)});
+}
+
 void QuorumClient::start_round(MonotonicTime now, PendingOperation operation, Request round,
                                Duration delay) {
   round.id = ++last_round_id_;
   round.issuer = operation.request.issuer;
   operation.round_start_time = now;
-  operation.round_deadline = round.operation < Operation::prepare
+  operation.round_deadline = round.operation < Operation::prepare && !round.stamps
                                  ? std::min(operation.deadline, now + delay + read_timeout_)
                                  : operation.deadline;
   operation.send_time = now + (delay == Duration::zero() ? kResendInterval : delay);
@@ -125,11 +135,12 @@ void QuorumClient::receive_reply(MonotonicTime now, std::uint32_t voter_id, Repl
     const Acceptor& first = state.acceptor;
     const Acceptor& second = other.acceptor;
     const Duration renewal_age = std::min(reply.renewal_age, other_reply->renewal_age);
+    merge_stamps(reply.stamps, other_reply->stamps);
     finish_round(now, take_operation(),
                  {first.accepted_ballot > second.accepted_ballot ? first : second,
                   first.accepted_ballot == second.accepted_ballot && !first.is_vote_revoked &&
                       !second.is_vote_revoked,
-                  renewal_age});
+                  renewal_age, reply.stamps});
     return;
   }
   entry->second.replies[voter_id] = std::move(reply);
@@ -145,6 +156,9 @@ void QuorumClient::finish_round(MonotonicTime now, PendingOperation operation,
     case Operation::read_slots:
       return finish_heartbeat_read(operation, quorum);
     case Operation::check_issuer:
+      if (operation.round.stamps) {
+        return complete_operation(operation, {.bytes = encode(quorum.stamps)});
+      }
       next = {.operation = Operation::fence, .fences = {request.target}};
       break;
     case Operation::read_record:

@@ -17,6 +17,11 @@ struct ClientOutput {
   std::vector<ControlReply> replies;
 };
 
+struct StampExchange {
+  Stamps stamps;
+  std::vector<MemberId> fences;  // Of committed departures.
+};
+
 // An operation is a sequence of rounds. A round ends at its first quorum: two replies of which
 // neither names a later run of the other's voter. So no operation waits for the third voter.
 //
@@ -36,6 +41,9 @@ class QuorumClient {
 
   // Each request gets one reply.
   void submit_request(MonotonicTime now, ControlRequest request);
+  // Stores `exchange` durably. The reply's bytes encode the quorum's Stamps, which include each one
+  // that was confirmed before. Only the ID and the issuer of `request` count.
+  void exchange_stamps(MonotonicTime now, ControlRequest request, StampExchange exchange);
   void receive_reply(MonotonicTime now, std::uint32_t voter_id, Reply reply);
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
@@ -61,6 +69,7 @@ class QuorumClient {
     // Both have voted for one ballot, so its record is committed.
     bool is_unanimous;
     Duration renewal_age;  // The lower of the two.
+    const Stamps& stamps;
   };
 
   void start_round(MonotonicTime now, PendingOperation operation, Request round,

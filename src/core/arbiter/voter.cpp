@@ -4,11 +4,13 @@
 
 namespace interlock::arbiter {
 
-Voter::Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint64_t token)
+Voter::Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint64_t token,
+             Stamps stored_stamps)
     : id_(id),
       run_{0, token},
       stored_state_(std::move(stored_state)),
       state_(stored_state_.value_or(VoterState())),
+      stamps_(std::move(stored_stamps)),
       is_founded_(stored_state_.has_value()) {
   begin_run(state_.runs[id_].counter);
 }
@@ -50,6 +52,7 @@ void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
     return;
   }
   peer_states_.at(peer_id) = reply.state;
+  merge_stamps(stamps_, reply.stamps);  // They are stored with the merged state.
   // The state of a run that the other peer knows to be superseded may lack committed changes.
   for (std::uint32_t id = 0; id < kVoterCount; ++id) {
     std::optional<VoterState>& state = peer_states_[id];
@@ -130,7 +133,7 @@ void Voter::register_run(ClientId client, const Request& request) {
     run = request.ballot;
     ++version_;
   }
-  Reply reply{.state = state_};
+  Reply reply{.state = state_, .stamps = stamps_};
   reply.state.runs[id_] = run_;  // It may be registering too, as after a restart of all voters.
   reply_after_store(client, std::move(reply));
 }
@@ -139,6 +142,10 @@ void Voter::answer_client(MonotonicTime now, ClientId client, const Request& req
   first_answer_time_ = std::min(first_answer_time_, now);
   if (is_fenced(state_.fences, request.issuer)) {
     output_.replies.emplace_back(client, Reply{request.id, Outcome::fenced});
+    return;
+  }
+  if (request.stamps) {
+    exchange_stamps(client, request, *request.stamps);
     return;
   }
   if (request.operation == Operation::write_slot) {
@@ -161,6 +168,14 @@ void Voter::answer_client(MonotonicTime now, ClientId client, const Request& req
   }
   // A refusal waits too, so that its delay tells the client how long the other proposal needs.
   reply.outcome = is_accepted ? Outcome::ok : Outcome::superseded;
+  reply_after_store(client, std::move(reply));
+}
+
+void Voter::exchange_stamps(ClientId client, const Request& request, const Stamps& stamps) {
+  add_fences(request.fences);
+  version_ += merge_stamps(stamps_, stamps) ? 1 : 0;
+  Reply reply = make_reply(request, state_.acceptor, /*has_record_bytes=*/false);
+  reply.stamps = stamps_;
   reply_after_store(client, std::move(reply));
 }
 
@@ -218,6 +233,7 @@ const VoterState* Voter::begin_store() {
   }
   storing_version_ = version_;
   storing_state_ = state_;
+  storing_stamps_ = stamps_;
   return &storing_state_;
 }
 

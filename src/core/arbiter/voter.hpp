@@ -25,7 +25,7 @@ struct VoterOutput {
 //      states merged into its own. Neither state is of a run that the other peer knows to be
 //      superseded. So it may start from an old state or from none.
 //   2. Each reply names the runs that it knows, so an earlier run forms no quorum with it.
-//   3. No reply has a promise, vote or fence that a crash could undo, except a refusal.
+//   3. No reply has a promise, vote, fence or stamp that a crash could undo, except a refusal.
 //   4. A heartbeat never waits for a store.
 //   5. Without a state it answers no peer, so the loss of two states stops the cluster.
 class Voter {
@@ -33,7 +33,8 @@ class Voter {
   static constexpr Duration kPeerRequestInterval = std::chrono::milliseconds(50);
 
   // `token` is random, and differs for each process.
-  Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint64_t token);
+  Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint64_t token,
+        Stamps stored_stamps = {});
 
   // `now` is read after the request has arrived.
   void receive_request(MonotonicTime now, ClientId client, const Request& request);
@@ -46,6 +47,8 @@ class Voter {
   // Returns the state to store durably, or null. It stays valid, and no other is returned, until
   // finish_store(). A voter whose store fails must stop.
   const VoterState* begin_store();
+  // A part of that state, which is separate because 0.4.0 reads the stored VoterState.
+  const Stamps& get_storing_stamps() const { return storing_stamps_; }
   void finish_store();
 
   bool is_voting() const { return voting_version_ <= stored_version_; }
@@ -70,6 +73,7 @@ class Voter {
   void add_fences(const std::vector<MemberId>& targets);
   void answer_client(MonotonicTime now, ClientId client, const Request& request);
   void answer_from_stored_state(ClientId client, const Request& request);
+  void exchange_stamps(ClientId client, const Request& request, const Stamps& stamps);
   void register_run(ClientId client, const Request& request);
   bool apply_proposal(const Request& request);
   Reply make_reply(const Request& request, const Acceptor& acceptor, bool has_record_bytes) const;
@@ -80,9 +84,11 @@ class Voter {
   std::optional<VoterState> stored_state_;
   VoterState storing_state_;
   VoterState state_;
+  Stamps storing_stamps_;
+  Stamps stamps_;
   bool is_founded_;
   bool is_confirmed_ = false;
-  // Each change of state_ raises version_.
+  // Each change of state_ or stamps_ raises version_.
   std::uint64_t version_ = 0;
   std::uint64_t storing_version_ = 0;
   std::uint64_t stored_version_ = 0;

@@ -110,8 +110,9 @@ Status format_device_file(const ClusterConfig& config) {
   INTERLOCK_RETURN_IF_ERROR(verify_size(config, file->get()));
   INTERLOCK_RETURN_IF_ERROR(
       write_blocks(config, file->get(), kLogAreaOffset, encode_empty_log_headers()));
-  INTERLOCK_RETURN_IF_ERROR(
-      write_blocks(config, file->get(), kFenceTableOffset, std::string(kLogBlockSize, '\0')));
+  // This allocates the fence table and the stamps, so that a full file system stops neither.
+  INTERLOCK_RETURN_IF_ERROR(write_blocks(config, file->get(), kFenceTableOffset,
+                                         std::string(kLogAreaOffset - kFenceTableOffset, '\0')));
   INTERLOCK_RETURN_IF_ERROR(write_blocks(config, file->get(), 0, format_header(config)));
   return is_san(config) ? Status() : posix::sync_parent_directory(config.disk.device_file);
 }

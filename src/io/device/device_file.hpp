@@ -8,9 +8,17 @@
 namespace interlock::device {
 
 inline constexpr std::uint64_t kFenceTableOffset = kLogBlockSize;
+inline constexpr std::uint64_t kStampAreaOffset = 512 << 10;
 inline constexpr std::uint64_t kLogAreaOffset = 1 << 20;
 inline constexpr std::uint64_t kDataAreaOffset =
     2 * kLogAreaOffset + shared_storage::kLogAreaSize / kLogAreaOffset * kLogAreaOffset;
+
+constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
+  if (area == shared_storage::Area::data) {
+    return kDataAreaOffset;
+  }
+  return area == shared_storage::Area::log ? kLogAreaOffset : kStampAreaOffset;
+}
 
 // Satisfies the alignment of O_DIRECT.
 struct alignas(kLogBlockSize) AlignedBlock {

@@ -26,8 +26,8 @@ FileDevice::FileDevice(const ClusterConfig& config, posix::FileDescriptor file,
       file_(std::move(file)),
       fence_(fence),
       member_(member),
-      is_log_(area == shared_storage::Area::log),
-      area_size_(is_log_ ? shared_storage::kLogAreaSize : config.disk.size) {
+      area_(area),
+      area_size_(shared_storage::get_area_size(area, config.disk.size)) {
   const auto start_thread = [this](void (FileDevice::*run_stage)()) {
     return posix::start_thread_without_signals([this, run_stage] {
       pthread_setname_np(pthread_self(), "interlock-disk");
@@ -74,10 +74,11 @@ Status FileDevice::read(std::uint64_t offset, std::span<std::byte> buffer,
 
 Status FileDevice::write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
                          CompletionCallback callback) {
-  return submit_operation({.offset = is_log_ ? offset : offset & ~kDiskOwnerFlag,
+  const bool is_data = area_ == shared_storage::Area::data;
+  return submit_operation({.offset = is_data ? offset & ~kDiskOwnerFlag : offset,
                            .written_bytes = bytes,
                            .needs_flush = is_durable,
-                           .is_from_owner = is_log_ || (offset & kDiskOwnerFlag) != 0,
+                           .is_from_owner = !is_data || (offset & kDiskOwnerFlag) != 0,
                            .callback = std::move(callback)},
                           /*changes_area=*/true);
 }
@@ -192,7 +193,7 @@ Status FileDevice::transfer_with_fence(const Operation& operation) const {
 }
 
 int FileDevice::transfer_bytes(const Operation& operation) const {
-  const std::uint64_t offset = (is_log_ ? kLogAreaOffset : kDataAreaOffset) + operation.offset;
+  const std::uint64_t offset = get_area_offset(area_) + operation.offset;
   const std::span buffer(reinterpret_cast<char*>(operation.read_buffer.data()),
                          operation.read_buffer.size());
   const std::string_view bytes(reinterpret_cast<const char*>(operation.written_bytes.data()),

@@ -60,7 +60,7 @@ class FileDevice final : public shared_storage::DataDevice {
   const posix::FileDescriptor file_;
   const LocalFence* const fence_;
   const MemberId member_;
-  const bool is_log_;
+  const shared_storage::Area area_;
   const std::uint64_t area_size_;
   mutable std::mutex mutex_;
   bool is_stopping_ = false;

@@ -91,7 +91,7 @@ void IoQueue::start_operation(Operation& operation) {
   const bool is_write = operation.read_buffer.empty();
   if (!operation.callback || (registration_ && !registration_->is_ok())) {
     complete_operation(operation, registration_.value_or(Status()));
-  } else if (!registration_ || (is_write && is_quiesced_)) {
+  } else if ((!registration_ && operation.needs_registration) || (is_write && is_quiesced_)) {
     held_operations_.push_back(&operation);
   } else if (operation.needs_owner_check) {
     unchecked_writes_.push_back(&operation);

@@ -25,6 +25,7 @@ class IoQueue {
     std::string bytes;
     std::span<std::byte> read_buffer;  // Empty for a write.
     bool needs_owner_check = false;
+    bool needs_registration = true;
     shared_storage::DataDevice::CompletionCallback callback;  // Empty once it has run.
     MonotonicTime start_time;
     IoQueue* queue = nullptr;

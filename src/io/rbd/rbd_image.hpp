@@ -10,11 +10,17 @@ namespace interlock::rbd {
 
 inline constexpr std::uint64_t kObjectSize = 4 << 20;
 
-// The log is first, so that the data can grow. They share no object.
+inline constexpr std::uint64_t kDataAreaOffset =
+    (shared_storage::kLogAreaSize + kObjectSize - 1) / kObjectSize * kObjectSize;
+inline constexpr std::uint64_t kStampAreaOffset = kDataAreaOffset - shared_storage::kStampAreaSize;
+static_assert(kStampAreaOffset >= shared_storage::kLogAreaSize);
+
+// The data is last, so that it can grow. It shares no object with the other areas.
 constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
-  return area == shared_storage::Area::log
-             ? 0
-             : (shared_storage::kLogAreaSize + kObjectSize - 1) / kObjectSize * kObjectSize;
+  if (area == shared_storage::Area::data) {
+    return kDataAreaOffset;
+  }
+  return area == shared_storage::Area::log ? 0 : kStampAreaOffset;
 }
 
 // Methods block, and throw as Module does.

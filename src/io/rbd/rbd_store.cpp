@@ -35,9 +35,11 @@ class RbdDevice final : public shared_storage::DataDevice {
 
   Status read(std::uint64_t offset, std::span<std::byte> buffer,
               CompletionCallback callback) override {
-    return submit_operation(
-        {.offset = offset, .read_buffer = buffer, .callback = std::move(callback)},
-        /*changes_area=*/false);
+    return submit_operation({.offset = offset,
+                             .read_buffer = buffer,
+                             .needs_registration = area_ != Area::stamps,
+                             .callback = std::move(callback)},
+                            /*changes_area=*/false);
   }
   // Ceph completes a write only once it is durable.
   Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool /*is_durable*/,
@@ -200,17 +202,12 @@ class RbdStore final : public shared_storage::DataStore {
   }
 
   std::unique_ptr<shared_storage::DataDevice> open_device(Area area, MemberId member) override {
-    if (const std::lock_guard lock(mutex_); !member_) {
-      member_ = member;
-      control_->post_task([&control = *control_, member](const WriterRegistry& registry) {
-        control.register_writer(registry, member);
-      });
-    } else {
-      INTERLOCK_CHECK(member_ == member, "a second incarnation opens an RBD store");
+    // A node reads the stamps before it has an incarnation.
+    if (area != Area::stamps || get_incarnation_number(member) != 0) {
+      request_registration(member);
     }
-    return std::make_unique<RbdDevice>(
-        control_->get_queue(), area, area == Area::log ? shared_storage::kLogAreaSize : data_size_,
-        member);
+    return std::make_unique<RbdDevice>(control_->get_queue(), area,
+                                       shared_storage::get_area_size(area, data_size_), member);
   }
 
   void fence_writer(MemberId target, CompletionCallback callback) override {
@@ -221,6 +218,17 @@ class RbdStore final : public shared_storage::DataStore {
   }
 
  private:
+  void request_registration(MemberId member) {
+    if (const std::lock_guard lock(mutex_); !member_) {
+      member_ = member;
+      control_->post_task([&control = *control_, member](const WriterRegistry& registry) {
+        control.register_writer(registry, member);
+      });
+    } else {
+      INTERLOCK_CHECK(member_ == member, "a second incarnation opens an RBD store");
+    }
+  }
+
   const std::uint64_t data_size_;
   const std::shared_ptr<ControlThread> control_ = std::make_shared<ControlThread>();
   std::future<void> end_;

@@ -15,12 +15,23 @@ namespace interlock::shared_storage {
 // The areas are disjoint. Until they are written, the log starts with encode_empty_log_headers(),
 // and every other byte is zero.
 enum class Area : std::uint8_t {
-  data,  // The application's. It has disk.size bytes.
-  log,   // The persistent locks'. It has kLogAreaSize bytes.
+  data,    // The application's. It has disk.size bytes.
+  log,     // The persistent locks'. It has kLogAreaSize bytes.
+  stamps,  // Only a DataStore has it. It has one slot for each node.
 };
 
 // Only the written parts take space.
 inline constexpr std::uint64_t kLogAreaSize = LogLayout{}.get_area_size();
+
+inline constexpr std::uint64_t kStampSlotSize = kLogBlockSize;
+inline constexpr std::uint64_t kStampAreaSize = kMaxNodeCount * kStampSlotSize;
+
+constexpr std::uint64_t get_area_size(Area area, std::uint64_t data_size) {
+  if (area == Area::data) {
+    return data_size;
+  }
+  return area == Area::log ? kLogAreaSize : kStampAreaSize;
+}
 
 // While the data area starts with this, a write to it needs kDiskOwnerFlag in its offset.
 inline constexpr std::array<char, 12> kOwnerSignature = {"INTERLOCKDB"};

@@ -1,4 +1,4 @@
-// The storage of both areas, for a cluster whose arbiter is elsewhere.
+// The storage of all areas, for a cluster whose arbiter is elsewhere.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,8 @@
 
 namespace interlock::shared_storage {
 
+// A durable write to Area::stamps is also a flush of the other areas.
+//
 // Thread-safe. It outlives its devices.
 class DataStore : public DataFence {
  public:

@@ -1,7 +1,7 @@
 interlock_add_component(voter_client
-  SOURCES frames.cpp link_set.cpp quorum_arbiter.cpp voter_link.cpp voter_status.cpp
+  SOURCES frames.cpp link_set.cpp quorum_arbiter.cpp stamp_table.cpp voter_link.cpp voter_status.cpp
   LIBRARIES interlock_arbiter interlock_config interlock_shared_storage interlock_transport
-            Threads::Threads)
+            PkgConfig::xxhash Threads::Threads)
 
 interlock_add_component(voter_service
   SOURCES state_file.cpp voter_listener.cpp voter_service.cpp

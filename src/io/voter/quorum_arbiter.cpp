@@ -6,7 +6,6 @@
 #include <mutex>
 #include <thread>
 
-#include "arbiter/quorum_client.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 #include "voter/link_set.hpp"
@@ -16,10 +15,10 @@ namespace {
 
 constexpr std::size_t kPathCheckSize = 16 << 10;  // More than a jumbo frame.
 
-class QuorumArbiter final : public shared_storage::Arbiter {
+class LinkedArbiter final : public QuorumArbiter {
  public:
-  explicit QuorumArbiter(const ClusterConfig& config)
-      : links_(config, std::bind_front(&QuorumArbiter::receive_frame, this)),
+  explicit LinkedArbiter(const ClusterConfig& config)
+      : links_(config, std::bind_front(&LinkedArbiter::receive_frame, this)),
         client_(config.timing.suspicion_timeout / 2, generate_token()),
         thread_(posix::start_thread_without_signals([this] {
           pthread_setname_np(pthread_self(), "interlock-disk");
@@ -28,7 +27,7 @@ class QuorumArbiter final : public shared_storage::Arbiter {
           }
         })) {}
 
-  ~QuorumArbiter() override {
+  ~LinkedArbiter() override {
     {
       const std::lock_guard lock(mutex_);
       is_stopping_ = true;
@@ -38,11 +37,12 @@ class QuorumArbiter final : public shared_storage::Arbiter {
   }
 
   void submit_request(ControlRequest request, ReplyCallback callback) override {
-    {
-      const std::lock_guard lock(mutex_);
-      submissions_.push_back({std::move(request), std::move(callback)});
-    }
-    links_.wake_thread();
+    add_submission({std::move(request), std::move(callback)});
+  }
+
+  void exchange_stamps(MemberId issuer, arbiter::StampExchange exchange,
+                       ReplyCallback callback) override {
+    add_submission({{.issuer = issuer}, std::move(callback), std::move(exchange)});
   }
 
   std::string describe_delay() const override {
@@ -54,11 +54,20 @@ class QuorumArbiter final : public shared_storage::Arbiter {
   struct Submission {
     ControlRequest request;
     ReplyCallback callback;
+    std::optional<arbiter::StampExchange> exchange;
   };
   struct Caller {
     std::uint64_t request_id;
     ReplyCallback callback;
   };
+
+  void add_submission(Submission submission) {
+    {
+      const std::lock_guard lock(mutex_);
+      submissions_.push_back(std::move(submission));
+    }
+    links_.wake_thread();
+  }
 
   // Returns false once the thread must stop.
   bool start_requests() {
@@ -68,7 +77,7 @@ class QuorumArbiter final : public shared_storage::Arbiter {
     }
     std::vector<Submission> submissions = std::exchange(submissions_, {});
     lock.unlock();
-    for (auto& [request, callback] : submissions) {
+    for (auto& [request, callback, exchange] : submissions) {
       if (request.operation == ControlOperation::swap_record &&
           (request.checks_path || get_incarnation_number(request.issuer) == 0)) {
         // A connection keeps its order, so the swap's replies follow this exchange.
@@ -76,7 +85,12 @@ class QuorumArbiter final : public shared_storage::Arbiter {
       }
       ++last_caller_id_;
       callers_[last_caller_id_] = {std::exchange(request.id, last_caller_id_), std::move(callback)};
-      client_.submit_request(std::chrono::steady_clock::now(), std::move(request));
+      const MonotonicTime now = std::chrono::steady_clock::now();
+      if (exchange) {
+        client_.exchange_stamps(now, std::move(request), *std::move(exchange));
+      } else {
+        client_.submit_request(now, std::move(request));
+      }
     }
     return true;
   }
@@ -132,8 +146,8 @@ class QuorumArbiter final : public shared_storage::Arbiter {
 
 }  // namespace
 
-std::unique_ptr<shared_storage::Arbiter> open_quorum_arbiter(const ClusterConfig& config) {
-  return std::make_unique<QuorumArbiter>(config);
+std::unique_ptr<QuorumArbiter> open_quorum_arbiter(const ClusterConfig& config) {
+  return std::make_unique<LinkedArbiter>(config);
 }
 
 }  // namespace interlock::voter

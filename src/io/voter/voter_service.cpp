@@ -16,6 +16,7 @@
 #include "protocol/codec.hpp"
 #include "transport/socket.hpp"
 #include "voter/link_set.hpp"
+#include "voter/stamp_table.hpp"
 #include "voter/state_file.hpp"
 #include "voter/voter_listener.hpp"
 #include "voter/voter_status.hpp"
@@ -43,12 +44,14 @@ std::string format_metrics(const VoterStatus& status) {
 class VoterService final : private transport::PollHandler {
  public:
   VoterService(const ClusterConfig& config, std::uint32_t id, posix::FileDescriptor listener,
-               std::optional<arbiter::VoterState> state, spdlog::logger& logger)
+               const std::optional<arbiter::VoterState>& state, spdlog::logger& logger)
       : config_(config),
         id_(id),
         logger_(logger),
         state_file_(config, id),
-        voter_(id, std::move(state), generate_token()),
+        stamp_file_(config.voters[id].state_file, config.cluster_id),
+        // The stamps end with the state, so that a reset accepts an older storage.
+        voter_(id, state, generate_token(), state ? stamp_file_.load_stamps() : arbiter::Stamps()),
         links_(config, std::bind_front(&VoterService::receive_peer_frame, this), id),
         listener_(std::move(listener), {.cluster_id = config.cluster_id, .voter_id = id},
                   links_.get_poller(), links_.get_tls(), logger,
@@ -108,7 +111,19 @@ class VoterService final : private transport::PollHandler {
     }
   }
 
-  // Stores are as rare as changes of the members, so each has a thread of its own.
+  // Writes only the files whose content has changed.
+  Status store_files(std::string state, arbiter::Stamps stamps) {
+    if (stamps != written_stamps_) {
+      INTERLOCK_RETURN_IF_ERROR(stamp_file_.store_stamps(stamps, /*is_durable=*/true));
+      written_stamps_ = std::move(stamps);
+    }
+    if (state != written_state_) {
+      INTERLOCK_RETURN_IF_ERROR(state_file_.store_state(state));
+      written_state_ = std::move(state);
+    }
+    return {};
+  }
+
   Status advance_store() {
     if (store_.valid() && has_store_ended_) {
       INTERLOCK_RETURN_IF_ERROR(store_.get());
@@ -117,8 +132,8 @@ class VoterService final : private transport::PollHandler {
     if (const arbiter::VoterState* state = voter_.begin_store()) {
       has_store_ended_ = false;
       store_start_time_ = read_clock();
-      store_ = std::async(std::launch::async, [this, bytes = encode(*state)] {
-        Status status = state_file_.store_state(bytes);
+      store_ = std::async(std::launch::async, [this, state] {
+        Status status = store_files(encode(*state), voter_.get_storing_stamps());
         has_store_ended_ = true;
         links_.wake_thread();
         return status;
@@ -176,6 +191,10 @@ class VoterService final : private transport::PollHandler {
   const std::uint32_t id_;
   spdlog::logger& logger_;
   const VoterStateFile state_file_;
+  // Only the thread of a store uses the next three.
+  StampFile stamp_file_;
+  std::optional<arbiter::Stamps> written_stamps_;
+  std::string written_state_;
   arbiter::Voter voter_;
   LinkSet links_;
   VoterListener listener_;
@@ -214,7 +233,7 @@ Status run_voter(const ClusterConfig& config, std::uint32_t voter_id, int stop_d
   INTERLOCK_RETURN_IF_ERROR(listener.get_status());
   Result<std::optional<arbiter::VoterState>> state = load_voter_state(config, voter_id, logger);
   INTERLOCK_RETURN_IF_ERROR(state.get_status());
-  VoterService service(config, voter_id, *std::move(listener), *std::move(state), logger);
+  VoterService service(config, voter_id, *std::move(listener), *state, logger);
   std::optional<metrics::MetricsServer> metrics_server;
   if (voter.metrics_address.port != 0) {
     Result<posix::FileDescriptor> metrics_listener =

@@ -34,17 +34,36 @@ SimulatedVoters::SimulatedVoters(Scheduler& scheduler, std::uint64_t seed,
   }
 }
 
-void SimulatedVoters::submit_request(ClientId client_id, const ControlRequest& request,
-                                     ReplyHandler handle_reply) {
-  std::shared_ptr<Client>& client = clients_[client_id];
+SimulatedVoters::Client& SimulatedVoters::get_client(ClientId id) {
+  std::shared_ptr<Client>& client = clients_[id];
   if (!client) {
     client = std::make_shared<Client>(Client{{options_.read_timeout, random_.draw_bits()}});
   }
+  return *client;
+}
+
+void SimulatedVoters::submit_request(ClientId client_id, const ControlRequest& request,
+                                     ReplyHandler handle_reply) {
+  Client& client = get_client(client_id);
   ControlRequest numbered_request = request;
-  numbered_request.id = ++client->request_count;
-  client->requests[numbered_request.id] = {checker_.record_request(scheduler_.get_time(), request),
-                                           std::move(handle_reply)};
-  client->protocol.submit_request(read_client_clock(), std::move(numbered_request));
+  numbered_request.id = ++client.request_count;
+  client.reply_handlers[numbered_request.id] =
+      [this, submission = checker_.record_request(scheduler_.get_time(), request),
+       deliver_reply = std::move(handle_reply)](ControlReply reply) {
+        checker_.check_reply(scheduler_.get_time(), submission, reply);
+        reply.id = submission.request.id;
+        deliver_reply(std::move(reply));
+      };
+  client.protocol.submit_request(read_client_clock(), std::move(numbered_request));
+  collect_client_output(client_id);
+}
+
+void SimulatedVoters::exchange_stamps(ClientId client_id, MemberId issuer,
+                                      arbiter::StampExchange exchange, ReplyHandler handle_reply) {
+  Client& client = get_client(client_id);
+  client.reply_handlers[++client.request_count] = std::move(handle_reply);
+  client.protocol.exchange_stamps(
+      read_client_clock(), {.id = client.request_count, .issuer = issuer}, std::move(exchange));
   collect_client_output(client_id);
 }
 
@@ -79,11 +98,11 @@ void SimulatedVoters::start_process(VoterId id, VoterDisk disk) {
   process->clock_drift_ppm =
       random_.draw_integer(-options_.max_clock_drift_ppm, options_.max_clock_drift_ppm);
   if (disk == VoterDisk::current) {
-    process->stored_state = host.process->stored_state;
+    process->files = host.process->files;
   } else if (disk == VoterDisk::old) {
-    process->stored_state = random_.draw_element(host.old_states);
+    process->files = random_.draw_element(host.old_files);
   }
-  process->voter.emplace(id, process->stored_state, random_.draw_bits());
+  process->voter.emplace(id, process->files.state, random_.draw_bits(), process->files.stamps);
   host.process = process;
   collect_voter_output(process);
 }
@@ -168,12 +187,14 @@ void SimulatedVoters::collect_voter_output(const ProcessPointer& process) {
 void SimulatedVoters::store_state(const ProcessPointer& process, const arbiter::VoterState& state) {
   const Duration duration = random_.draw_duration({}, options_.max_store_duration);
   scheduler_.schedule_after(
-      random_.draw_duration({}, duration), [this, process, bytes = encode(state)] {
+      random_.draw_duration({}, duration),
+      [this, process, bytes = encode(state), stamps = process->voter.value().get_storing_stamps()] {
         if (process->voter) {
-          process->stored_state =
-              hosts_[process->id].old_states.emplace_back(arbiter::decode_voter_state(bytes));
+          const arbiter::VoterState stored_state = arbiter::decode_voter_state(bytes);
+          process->files =
+              hosts_[process->id].old_files.emplace_back(StoredFiles{stored_state, stamps});
           INTERLOCK_TRACE(scheduler_, "voter {} stores {}", process->id,
-                          format_state(*process->stored_state));
+                          format_state(stored_state));
         }
       });
   scheduler_.schedule_after(duration, [this, process] {
@@ -227,14 +248,12 @@ void SimulatedVoters::collect_client_output(ClientId id) {
     });
   }
   for (ControlReply& reply : output.replies) {
-    const auto [submission, handle_reply] = std::move(client->requests.at(reply.id));
-    client->requests.erase(reply.id);
+    const ReplyHandler handle_reply = std::move(client->reply_handlers.at(reply.id));
+    client->reply_handlers.erase(reply.id);
     if (!reply.bytes.empty()) {
       INTERLOCK_TRACE(scheduler_, "client {} gets outcome={} revision={}", id,
                       static_cast<int>(reply.outcome), reply.revision);
     }
-    checker_.check_reply(scheduler_.get_time(), submission, reply);
-    reply.id = submission.request.id;
     handle_reply(std::move(reply));
   }
 }

@@ -48,6 +48,9 @@ class SimulatedVoters {
 
   // The first request starts the client. `handle_reply` runs once, unless the client is stopped.
   void submit_request(ClientId client, const ControlRequest& request, ReplyHandler handle_reply);
+  // The same for QuorumClient::exchange_stamps(), whose replies the caller checks.
+  void exchange_stamps(ClientId client, MemberId issuer, arbiter::StampExchange exchange,
+                       ReplyHandler handle_reply);
   void stop_client(ClientId client) { clients_.erase(client); }
   void send_operator_request(VoterId id, const arbiter::Request& request);
 
@@ -77,10 +80,15 @@ class SimulatedVoters {
   bool are_all_voting() const { return is_voting(0) && is_voting(1) && is_voting(2); }
 
  private:
+  struct StoredFiles {
+    std::optional<arbiter::VoterState> state;
+    arbiter::Stamps stamps;
+  };
+
   struct Process {
     VoterId id = 0;
     std::optional<arbiter::Voter> voter;  // Empty once it is killed.
-    std::optional<arbiter::VoterState> stored_state;
+    StoredFiles files;
     Duration clock_offset{};
     std::int64_t clock_drift_ppm = 0;
     bool is_notified = true;
@@ -93,16 +101,17 @@ class SimulatedVoters {
   struct Host {
     ProcessPointer process;
     ProcessPointer previous_process;
-    std::vector<arbiter::VoterState> old_states{1};
+    std::vector<StoredFiles> old_files{{arbiter::VoterState()}};
   };
 
   struct Client {
     arbiter::QuorumClient protocol;
-    std::map<std::uint64_t, std::pair<ArbiterChecker::Submission, ReplyHandler>> requests;
+    std::map<std::uint64_t, ReplyHandler> reply_handlers;
     std::uint64_t request_count = 0;
     TrueTime timer_time = kEndOfTime;
   };
 
+  Client& get_client(ClientId id);
   void start_process(VoterId id, VoterDisk disk);
   void send_message(const std::function<void()>& deliver);
   void deliver_request(VoterId id, ClientId sender, const arbiter::Request& request);

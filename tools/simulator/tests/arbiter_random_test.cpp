@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <set>
 
+#include "protocol/codec.hpp"
 #include "simulator/cluster/simulated_voters.hpp"
 
 namespace interlock::simulator {
@@ -34,6 +35,7 @@ struct ArbiterCounts {
   std::uint64_t shortened_wait_count = 0;
   std::uint64_t uncommitted_revision_count = 0;
   std::uint64_t state_loss_count = 0;
+  std::uint64_t stamp_count = 0;
 };
 
 // A record is the list of all swaps so far, so each one must extend every earlier one.
@@ -43,6 +45,11 @@ class ArbiterRun {
       : random_(seed),
         counts_(counts),
         voters_(scheduler_, random_.draw_bits(), draw_voter_options(random_)) {}
+
+  void start_stamps() {
+    repeat_action(random_.draw_choice<Duration>({20ms, 500ms}), [this] { write_stamp(); });
+    repeat_action(30ms, [this] { read_stamps(); });
+  }
 
   void run_scenario(bool is_traced) {
     if (is_traced) {
@@ -136,11 +143,45 @@ class ArbiterRun {
         kFencerClient, {.operation = ControlOperation::fence, .target = victim_},
         [this, target = victim_](const ControlReply& reply) {
           if (reply.outcome == ControlOutcome::ok) {
+            fenced_victim_ = std::max(fenced_victim_, target);
             counts_.shortened_wait_count += reply.renewal_age > 10ms ? 1 : 0;
             scheduler_.schedule_after(random_.draw_duration({}, 150ms), [=, this] {
               victim_ = std::max(victim_, make_member_id(1, get_incarnation_number(target) + 1));
             });
           }
+        });
+  }
+
+  // A read that has carried the writer's fence must have returned each stamp that is confirmed.
+  void write_stamp() {
+    const arbiter::Stamp stamp{victim_, ++written_stamp_count_};
+    voters_.exchange_stamps(
+        kVictimClient, victim_, {{stamp}}, [=, this](const ControlReply& reply) {
+          if (reply.outcome != ControlOutcome::ok) {
+            return;
+          }
+          if (const auto final_stamp = final_stamps_.find(stamp.writer);
+              final_stamp != final_stamps_.end() && stamp.is_newer_than(final_stamp->second)) {
+            throw Violation("arbiter", "stamp count={} is confirmed after a final read",
+                            stamp.count);
+          }
+          arbiter::merge_stamps(confirmed_stamps_, {stamp});
+          ++counts_.stamp_count;
+        });
+  }
+
+  void read_stamps() {
+    voters_.exchange_stamps(
+        kFencerClient, MemberId::none, {.fences = {fenced_victim_}},
+        [this, required = confirmed_stamps_, fence = fenced_victim_](const ControlReply& reply) {
+          if (reply.outcome != ControlOutcome::ok) {
+            return;
+          }
+          const auto stamps = decode<arbiter::Stamps>(reply.bytes);
+          if (const auto missing = arbiter::find_missing_stamp(required, stamps)) {
+            throw Violation("arbiter", "a read lacks the confirmed stamp count={}", missing->count);
+          }
+          final_stamps_.emplace(fence, arbiter::find_stamp(stamps, get_node(fence)));
         });
   }
 
@@ -200,6 +241,10 @@ class ArbiterRun {
   std::optional<VoterId> damaged_id_;
   bool has_competing_clone_ = false;
   MemberId victim_ = make_member_id(1, 1);
+  MemberId fenced_victim_ = MemberId::none;
+  std::uint64_t written_stamp_count_ = 0;
+  arbiter::Stamps confirmed_stamps_;
+  std::map<MemberId, arbiter::Stamp> final_stamps_;  // By the fence of the read.
   std::array<bool, kProposerCount> is_busy_{};
   std::uint32_t proposal_count_ = 0;
   std::string longest_record_;
@@ -226,6 +271,19 @@ TEST(ArbiterRandomTest, KeepsContractThroughFaults) {
   EXPECT_GT(std::min({counts.swap_count, counts.renewal_count, counts.shortened_wait_count,
                       counts.uncommitted_revision_count, counts.state_loss_count}),
             seed_count);
+}
+
+TEST(ArbiterRandomTest, KeepsStampsThroughFaults) {
+  const std::uint64_t first_seed = read_seed_variable("INTERLOCK_ARBITER_SEED", 0);
+  const std::uint64_t seed_count =
+      read_seed_variable("INTERLOCK_ARBITER_SEED_COUNT", INTERLOCK_ARBITER_SEED_COUNT / 2);
+  ArbiterCounts counts;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    ArbiterRun run(seed, counts);
+    run.start_stamps();
+    EXPECT_NO_THROW(run.run_scenario(/*is_traced=*/seed_count == 1)) << "seed=" << seed;
+  }
+  EXPECT_GT(counts.stamp_count, seed_count);
 }
 
 }  // namespace

@@ -1,0 +1,116 @@
+#include "backends/stamped_backend.hpp"
+
+#include "backends/backends.hpp"
+
+namespace interlock::backends {
+namespace {
+
+// A durable write is a write and then a flush, and the next stamp is that flush.
+class StampedDevice final : public shared_storage::DataDevice {
+ public:
+  StampedDevice(std::unique_ptr<DataDevice> device, Stamper& stamper)
+      : device_(std::move(device)), stamper_(stamper) {}
+  ~StampedDevice() override {
+    is_closing_ = true;
+    stamper_.abandon_flushes(this);  // It waits for a callback that may still use device_.
+    device_.reset();
+    stamper_.abandon_flushes(this);
+  }
+
+  Status read(std::uint64_t offset, std::span<std::byte> buffer,
+              CompletionCallback callback) override {
+    return is_closing_ ? make_closed_status() : device_->read(offset, buffer, std::move(callback));
+  }
+
+  Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
+               CompletionCallback callback) override {
+    if (is_closing_) {
+      return make_closed_status();
+    }
+    if (is_durable) {
+      callback = [this, complete = std::move(callback)](const Status& write_status) {
+        if (const Status status = write_status.is_ok() ? flush(complete) : write_status;
+            !status.is_ok()) {
+          complete(status);
+        }
+      };
+    }
+    return device_->write(offset, bytes, /*is_durable=*/false, std::move(callback));
+  }
+
+  Status flush(CompletionCallback callback) override {
+    return is_closing_ ? make_closed_status() : stamper_.submit_flush(this, std::move(callback));
+  }
+
+  bool is_stalled() const override { return device_->is_stalled(); }
+  Duration get_oldest_operation_age() const override {
+    return std::max(device_->get_oldest_operation_age(), stamper_.get_oldest_flush_age());
+  }
+
+ private:
+  // Only a callback can submit during the destructor. The message needs no allocation.
+  static Status make_closed_status() { return {StatusCode::fenced, "fenced"}; }
+
+  std::unique_ptr<DataDevice> device_;
+  Stamper& stamper_;
+  std::atomic<bool> is_closing_ = false;
+};
+
+}  // namespace
+
+StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
+                               std::function<void()> report_admission)
+    : store_(open_data_store(config)),
+      voters_(voter::open_quorum_arbiter(config)),
+      stamper_(config, node, *store_, *voters_, std::move(report_admission)) {}
+
+// The callbacks of the voters use the store, and those of both use the stamper.
+StampedBackend::~StampedBackend() {
+  stamper_.stop_thread();
+  voters_.reset();
+  store_.reset();
+}
+
+std::unique_ptr<shared_storage::DataDevice> StampedBackend::open_device(shared_storage::Area area,
+                                                                        MemberId member) {
+  return std::make_unique<StampedDevice>(store_->open_device(area, member), stamper_);
+}
+
+void StampedBackend::submit_request(ControlRequest request, ReplyCallback callback) {
+  if (report_refusal(request.id, callback)) {
+    return;
+  }
+  if (request.operation != ControlOperation::swap_record ||
+      get_incarnation_number(request.issuer) != 0) {
+    voters_->submit_request(std::move(request), std::move(callback));
+    return;
+  }
+  stamper_.request_comparison(
+      [this, swap = std::move(request), reply = std::move(callback)](const Status& status) {
+        if (status.is_ok()) {
+          voters_->submit_request(swap, reply);
+        } else if (!report_refusal(swap.id, reply)) {
+          reply({swap.id, ControlOutcome::unavailable, 0, std::string(status.get_message())});
+        }
+      });
+}
+
+void StampedBackend::fence_writer(MemberId target, CompletionCallback callback) {
+  store_->fence_writer(target, [this, target, finish = std::move(callback)](const Status& status) {
+    if (status.is_ok()) {
+      stamper_.observe_fence(target);
+    }
+    finish(status);
+  });
+}
+
+bool StampedBackend::report_refusal(std::uint64_t request_id, const ReplyCallback& callback) const {
+  std::string refusal = stamper_.get_refusal();
+  if (refusal.empty()) {
+    return false;
+  }
+  callback({request_id, ControlOutcome::wrong_disk, 0, std::move(refusal)});
+  return true;
+}
+
+}  // namespace interlock::backends

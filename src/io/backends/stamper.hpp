@@ -1,0 +1,136 @@
+// Writes a node's stamps, and compares those of the storage with those of the voters.
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "config/cluster_config.hpp"
+#include "membership/membership_record.hpp"
+#include "shared_storage/data_store.hpp"
+#include "voter/quorum_arbiter.hpp"
+#include "voter/stamp_table.hpp"
+
+namespace interlock::backends {
+
+// A stamp is durable on the storage before the voters get it, and names a committed record. So a
+// side that lacks what the other has is a copy, and the node refuses it.
+//
+// Invariants:
+//   1. A flush is confirmed only after a later stamp is durable on the storage and on the voters.
+//   2. A member stamps each new record, and overwrites no stamp that it has not just verified.
+//   3. A node proposes no change of the record before it has compared both sides.
+//   4. An incarnation is admitted to the storage once each older one is fenced or has a stamp
+//      there, and one of the latter, if any, has stamped its join. So all use one copy.
+//
+// Thread-safe. One thread runs every step, and all callbacks.
+class Stamper {
+ public:
+  using Callback = std::function<void(Status)>;
+
+  // `store` and `voters` outlive stop_thread(), and `voters` runs no callback after the destructor.
+  // Throws std::system_error.
+  Stamper(const ClusterConfig& config, NodeId node, shared_storage::DataStore& store,
+          voter::QuorumArbiter& voters, std::function<void()> report_admission);
+  ~Stamper();
+  void stop_thread();
+
+  // Runs `callback` once both sides have been compared, or an attempt has failed. It replaces a
+  // callback that still waits.
+  void request_comparison(Callback callback);
+  // `self` is MemberId::none before the join.
+  void observe_record(MemberId self, std::uint64_t revision, const MembershipRecord& record);
+  void observe_fence(MemberId target);
+
+  bool is_admitted() const { return is_admitted_; }
+  // Returns why the node must stop, or "".
+  std::string get_refusal() const;
+  // Returns what the admission waits for, or "".
+  std::string describe_wait() const;
+
+  // Requires the admission. Makes each completed write of both areas durable, and stamps that.
+  // Returns retryable beyond DataDevice::kMaxOperationCount, and `callback` then does not run.
+  Status submit_flush(const void* owner, Callback callback);
+  // Completes the flushes of `owner` with `fenced`, on the calling thread. Allocates nothing.
+  void abandon_flushes(const void* owner);
+  Duration get_oldest_flush_age() const;
+
+ private:
+  struct Flush {
+    const void* owner;
+    std::uint64_t number;
+    MonotonicTime start_time;
+    Callback callback;
+  };
+  // What the thread needs of the newest record.
+  struct Membership {
+    MemberId self = MemberId::none;
+    arbiter::RecordPosition position;
+    std::vector<MemberId> older_members;  // Without those of 0.4.0, which write no stamps.
+    std::vector<MemberId> older_departures;
+    bool is_member = false;
+  };
+
+  void run_steps();
+  bool has_work() const;
+  // Each of these returns `timeout` if it only has to be repeated.
+  Status run_comparison();
+  Status run_stamp();
+  Status compare_before_join();
+  Result<arbiter::RecordPosition> read_record_position();
+  Status verify_before_stamp(const Membership& membership);
+  Status verify_admission(const Membership& membership);
+  Status write_stamp(const Membership& membership);
+  Result<arbiter::Stamps> verify_storage(std::vector<MemberId> fences);
+  Result<arbiter::Stamps> read_stamps(NodeId first_node, std::size_t node_count,
+                                      const arbiter::Stamps& required);
+  Result<arbiter::Stamps> exchange_stamps(arbiter::Stamps stamps, std::vector<MemberId> fences);
+
+  Status refuse(std::string cause);
+  template <typename Predicate>
+  void complete_flushes(Predicate is_selected, const Status& status);
+  void store_own_stamp(arbiter::RecordPosition position, bool is_durable);
+
+  // Each calls `start` with a callback, and waits for that or for stop_thread().
+  Status run_transfer(const std::function<Status(Callback)>& start);
+  Result<ControlReply> run_request(
+      const std::function<void(shared_storage::Arbiter::ReplyCallback)>& start);
+  template <typename Value>
+  std::function<void(Value)> make_result_callback(std::optional<Value>& result);
+  template <typename Value>
+  std::optional<Value> wait_for_result(std::optional<Value>& result);
+
+  const std::string cluster_id_;
+  const NodeId node_;
+  shared_storage::DataStore& store_;
+  voter::QuorumArbiter& voters_;
+  const std::function<void()> report_admission_;
+
+  // Only the thread uses these.
+  voter::StampFile own_file_;
+  MemberId issuer_;
+  std::string buffer_;  // Of the transfer on device_.
+  std::unique_ptr<shared_storage::DataDevice> device_;
+  std::uint64_t written_count_ = 0;
+  arbiter::Stamp confirmed_stamp_;  // The newest that both sides have.
+  bool has_compared_ = false;
+
+  std::recursive_mutex completion_mutex_;  // Held during a flush's callback. It precedes mutex_.
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  Callback comparison_callback_;
+  Membership membership_;
+  std::vector<MemberId> fences_;  // Those that this node has completed.
+  std::list<Flush> flushes_;
+  std::uint64_t last_flush_number_ = 0;
+  std::optional<Status> transfer_status_;
+  std::optional<ControlReply> reply_;
+  std::string refusal_;
+  std::string wait_cause_;
+  bool is_stopping_ = false;
+  std::atomic<bool> is_admitted_ = false;
+  std::thread thread_;
+};
+
+}  // namespace interlock::backends
