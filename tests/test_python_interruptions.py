@@ -152,6 +152,43 @@ def test_direct_exchange_can_be_interrupted_after_each_of_its_calls(cluster, nam
         """)
 
 
+@pytest.mark.parametrize("interruption", [
+    "raise KeyboardInterrupt", 'client.acquire(name + "/other", "EX").release()'],
+    ids=["exception", "call"])
+def test_direct_begin_can_be_interrupted_after_each_of_its_calls(cluster, name, interruption):
+    run_program(cluster, name, f"""
+        def interrupt_exchange(frame, event, _argument):
+            global countdown
+            if event == "c_return" and frame.f_code.co_filename.endswith("direct_exchange.py"):
+                countdown -= 1
+                if countdown == 0:
+                    {interruption}
+
+        interruption_count, transaction_ids = 0, set()
+        for index in range(1, 50):
+            countdown = index
+            try:
+                sys.setprofile(interrupt_exchange)
+                transaction = client.begin_transaction()
+            except KeyboardInterrupt:
+                transaction = client.begin_transaction()
+            sys.setprofile(None)
+            interruption_count += countdown <= 0
+            with transaction:
+                try:
+                    client.begin_transaction()
+                    sys.exit("a second transaction has begun")
+                except interlock.CommandError:
+                    pass
+                transaction.acquire(name, "EX")
+                [holder] = other.query_resource(name)
+                assert holder.transaction_id == transaction.id
+                transaction_ids.add(transaction.id)
+            assert is_free(name)
+        assert interruption_count >= 10 and len(transaction_ids) == 49
+        """)
+
+
 def test_uncontended_calls_do_not_wake_the_thread_of_the_client(cluster, name):
     run_program(cluster, name, """
         import threading

@@ -171,16 +171,20 @@ class Connection(FinalizerSupport):
         if self._thread.has_ended:
             run_once(self._channel.protocol)
 
-    def _submit_call(self, call: Call[Any], may_wait: bool = False) -> _Completion:
+    def _submit_call(self, call: Call[Any], has_started: bool = False) -> _Completion:
+        """If the call has_started, it can be done without a notification of the result."""
         completion = _Completion()
         call.notify_caller = completion.notify
-        if not (may_wait and self._thread.try_start_directly(call)):
+        if not has_started:
             self._run_task(lambda protocol: protocol.start_call(call))
         return completion
 
     def _await_call(self, call: Call[Any]) -> None:
         deadline = math.inf if call.timeout is None else time.monotonic() + call.timeout
-        completion = self._submit_call(call, may_wait=True)
+        has_started = self._thread.try_start_directly(call)
+        if call.is_done:
+            return
+        completion = self._submit_call(call, has_started)
         while not call.is_done:
             remaining = deadline - time.monotonic()
             if remaining <= 0:

@@ -7,7 +7,6 @@ calls, and the client's thread can take over at any time. See journal/python-cli
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import os
 import select
@@ -18,7 +17,7 @@ from typing import Any
 
 from interlock.channel import RECEIVE_SIZE, Channel
 from interlock.core.call import Call, FastPath
-from interlock.core.resp import encode_command
+from interlock.core.state import TransactionState
 from interlock.event_descriptor import EVENT_INCREMENT, EventDescriptor
 
 # After either limit, the client's thread continues the call.
@@ -38,7 +37,8 @@ class _RevokedError(Exception):
 class ExchangeSlot:
     """The right to use an idle socket. Thread-safe and reentrant."""
 
-    def __init__(self, index: int = 0) -> None:
+    def __init__(self, transaction: TransactionState | None, index: int = 0) -> None:
+        self.transaction = transaction  # Protocol.transaction, once the earlier exchanges apply.
         self.index = index  # In its chain.
         self._owners: list[DirectExchange | None] = []
 
@@ -59,11 +59,11 @@ class ExchangeSlot:
 
 
 class DirectExchange:
-    """Runs the FastPath of `call`. It must have claimed the slot with `index`."""
+    """Runs the FastPath of `call`. It must have claimed `slot`."""
 
     def __init__(self, channel: Channel, takeover_event: EventDescriptor, call: Call[Any],
-                 fast_path: FastPath, index: int) -> None:
-        self.next_slot = ExchangeSlot(index + 1)
+                 fast_path: FastPath, slot: ExchangeSlot) -> None:
+        self.next_slot = ExchangeSlot(slot.transaction, slot.index + 1)
         self._channel, self._call, self._fast_path = channel, call, fast_path
         self._takeover_event = takeover_event  # It may also be set for an earlier exchange.
         self._permits = itertools.repeat(True, MAX_SYSTEM_CALL_COUNT)
@@ -72,14 +72,20 @@ class DirectExchange:
 
     def try_complete_call(self, thread_poller: select.epoll) -> bool:
         """For the caller. Unless it returns True, the client's thread must be woken."""
-        with contextlib.suppress(_RevokedError, BlockingIOError, BrokenPipeError,
-                                 ConnectionResetError):
-            if reply := self._exchange_bytes(thread_poller):
-                self._outcomes.append((self._fast_path.make_result(reply),))
-                if outcome := self._outcomes[0]:
-                    self._call.set_outcome(*outcome)
-                    return True
-        return False
+        try:
+            reply = self._exchange_bytes(thread_poller)
+        except (_RevokedError, BlockingIOError, BrokenPipeError, ConnectionResetError):
+            return False
+        if reply is None:
+            return False
+        result = self._fast_path.make_result(reply)
+        if type(result) is TransactionState:
+            self.next_slot.transaction = result
+        self._outcomes.append((result,))
+        if self._outcomes[0] is None:
+            return False
+        self._call.set_outcome(result)
+        return True
 
     def update_protocol(self) -> None:
         """For the client's thread: applies the outcome, or else continues the call from the log."""
@@ -107,12 +113,12 @@ class DirectExchange:
 
     def _exchange_bytes(self, thread_poller: select.epoll) -> tuple[bytes, ...] | None:
         """Returns the groups of the expected reply, or None after any other input."""
-        command = self._fast_path.prepare_command()
+        output = self._fast_path.prepare_command(self.next_slot.transaction)
         connection, poller = self._channel.socket, select.poll()
         descriptor = connection.fileno()
-        if command is None or descriptor < 0:
+        if output is None or descriptor < 0:
             return None
-        output, data = encode_command(*command), b""
+        data = b""
         self._run_system_call(thread_poller.modify, descriptor, 0)
         self._run_system_call(connection.send, output, socket.MSG_NOSIGNAL)
         poller.register(descriptor, select.POLLIN)
@@ -125,9 +131,9 @@ class DirectExchange:
             match = self._fast_path.reply_pattern.fullmatch(data)
             if match is None:
                 break
-            if None not in match.groups():
+            if None not in (groups := match.groups()):
                 self._run_system_call(thread_poller.modify, descriptor, select.EPOLLIN)
-                return match.groups()
+                return groups
         return None
 
     def _run_system_call(self, function: Callable[..., Any], *arguments: object) -> Any:

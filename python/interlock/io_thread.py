@@ -41,7 +41,7 @@ class IoThread:
         self._is_reading = self._is_lending = self._is_closing = False
         self._finalizer_calls: deque[Call[Any]] = deque()
         self._takeover_event = EventDescriptor()
-        self._slot = ExchangeSlot()  # Free only while nobody uses the socket.
+        self._slot = ExchangeSlot(None)  # Free only while nobody uses the socket.
         self._slot.claim_socket(None)
         wakeup = EventDescriptor()
         self._wakeup: EventDescriptor | None = wakeup
@@ -86,8 +86,7 @@ class IoThread:
         if (call.fast_path is None or self._tasks or not slot.is_free()
                 or slot.index == MAX_CHAIN_LENGTH or not isinstance(poller, EpollPoller)):
             return False
-        exchange = DirectExchange(self._channel, self._takeover_event, call, call.fast_path,
-                                  slot.index)
+        exchange = DirectExchange(self._channel, self._takeover_event, call, call.fast_path, slot)
         if slot.claim_socket(exchange) is not exchange:
             return False
         if exchange.try_complete_call(poller.epoll):
@@ -150,7 +149,7 @@ class IoThread:
             self._channel.protocol.close(CLOSE_REASON)
 
     def _wait_for_events(self) -> list[int]:
-        slot = ExchangeSlot()
+        slot = ExchangeSlot(self._channel.protocol.transaction)
         if self._channel.protocol.is_idle():
             self._is_lending = True
             self._slot = slot

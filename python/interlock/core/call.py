@@ -8,7 +8,7 @@ from collections.abc import Callable, Generator
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar
 
 from interlock.core.resp import Argument
-from interlock.core.state import Delivery, Waiters
+from interlock.core.state import Delivery, TransactionState, Waiters
 
 if TYPE_CHECKING:
     from interlock.core.protocol import Protocol
@@ -20,10 +20,11 @@ Steps = Generator[tuple[Argument, ...] | Waiters, Any, Result]
 
 
 class FastPath(NamedTuple):
-    """The usual course of a call with one command. Its driver may use this instead of the steps."""
+    """The usual course of a call with one round trip, which its driver may prefer to the steps."""
 
-    # Returns the call's first step, or None if only the Protocol can tell that.
-    prepare_command: Callable[[], tuple[Argument, ...] | None]
+    # Returns the bytes that the steps send first, or None if only the Protocol can tell them. Its
+    # argument is the connection's latest transaction.
+    prepare_command: Callable[[TransactionState | None], bytes | None]
     # Matches all input that follows the command. A group without a match is still to come.
     reply_pattern: re.Pattern[bytes]
     make_result: Callable[[tuple[bytes, ...]], Any]  # From those groups. It has no side effect.

@@ -11,7 +11,7 @@ from typing import Any
 
 from interlock.core.call import Call, FastPath, Result, Steps
 from interlock.core.protocol import NoticeState, Protocol, read_lease_clock
-from interlock.core.resp import Argument
+from interlock.core.resp import Argument, encode_command
 from interlock.core.state import NO_OWNER, TransactionState
 from interlock.errors import (
     CommandError,
@@ -25,6 +25,10 @@ from interlock.errors import (
 # Seconds after which a node that has not answered LEASE is taken to have no lease.
 LEASE_QUERY_TIMEOUT = 1.0
 INTEGER_PATTERN = re.compile(rb":(\d+)\r\n")
+# The replies to TXN.OWNER and TXN.BEGIN.
+BEGIN_PATTERN = re.compile(rb"\+OK\r\n(?:\$\d+\r\n(\S+)\r\n)?")
+BEGIN_COMMAND = encode_command("TXN.BEGIN")
+END_COMMAND = encode_command("TXN.END")
 
 
 @dataclass(frozen=True)
@@ -189,9 +193,7 @@ def begin_transaction(join_id: str | None, victim_cost: int, owner: int = NO_OWN
             previous = protocol.transaction
             if previous is not None and not previous.has_ended:
                 raise CommandError(f"transaction {previous.id} has not ended")
-            protocol.transaction = transaction
-            transaction.initial_write_count = protocol.write_count
-            call.undo = lambda: end_transaction(transaction)
+            _add_transaction(protocol, call, transaction)
             if previous is not None:
                 yield from wait_for_begin(previous)  # Its TXN.END waits there too, and is first.
             if join_id is not None:
@@ -226,9 +228,28 @@ def begin_transaction(join_id: str | None, victim_cost: int, owner: int = NO_OWN
         call.is_cancellable = False
         return transaction
 
-    call: Call[TransactionState] = Call(make_steps, timeout=timeout,
+    def prepare_command(latest: TransactionState | None) -> bytes | None:
+        if latest is not None and not latest.has_ended:
+            return None
+        return encode_command("TXN.OWNER", owner) + BEGIN_COMMAND
+
+    def make_begun_transaction(reply: tuple[bytes, ...]) -> TransactionState:
+        begun_transaction = TransactionState(reply[0].decode(), is_beginning=False)
+        begun_transaction.owner = owner
+        return begun_transaction
+
+    fast_path = None if join_id is not None or victim_cost != 0 or owner == NO_OWNER else FastPath(
+        prepare_command, BEGIN_PATTERN, make_begun_transaction, _add_transaction)
+    call: Call[TransactionState] = Call(make_steps, timeout=timeout, fast_path=fast_path,
                                         get_timeout_result=get_timeout_result)
     return call
+
+
+def _add_transaction(protocol: Protocol, call: Call[TransactionState],
+                     transaction: TransactionState) -> None:
+    protocol.transaction = transaction
+    transaction.initial_write_count = protocol.write_count
+    call.undo = lambda: end_transaction(transaction)
 
 
 def get_transaction_id(transaction: TransactionState) -> Call[str]:
@@ -254,11 +275,11 @@ def end_transaction(transaction: TransactionState, has_failed: bool = False,
             yield from send_release(send_bulk_release(protocol, transaction, ("TXN.END", *options)),
                                     lambda: remove_locks(protocol), is_block_exit)
 
-    def prepare_command() -> tuple[Argument, ...] | None:
+    def prepare_command(_latest: TransactionState | None) -> bytes | None:
         nonlocal is_prepared
         is_prepared = not transaction.has_ended
         transaction.has_ended = True
-        return ("TXN.END",) if is_prepared and not transaction.has_undelivered_adoption() else None
+        return END_COMMAND if is_prepared and not transaction.has_undelivered_adoption() else None
 
     def remove_locks(protocol: Protocol) -> None:
         for resource in list(transaction.resources.values()):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import math
 import re
 from typing import NamedTuple, NoReturn
@@ -28,7 +29,7 @@ from interlock.core.request_order import (
     wait_to_convert,
     wait_to_hold,
 )
-from interlock.core.resp import Argument
+from interlock.core.resp import Argument, encode_command
 from interlock.core.state import (
     NO_OWNER,
     Conversion,
@@ -47,6 +48,7 @@ EXCHANGE_TIMEOUT = 0.1
 # A lock ID, and then the push that grants its mode.
 GRANT_PATTERN = re.compile(rb":(\d+)\r\n(?:>3\r\n\$7\r\ngranted\r\n:\1\r\n\$2\r\n(..)\r\n)?")
 OK_PATTERN = re.compile(rb"\+(OK)\r\n")
+MODES_BY_NAME = {mode.encode(): mode for mode in Mode}
 
 HoldResult = tuple[LockState, Mode | None]
 
@@ -72,9 +74,9 @@ class Request(NamedTuple):
 
     def encode_arguments(self) -> list[Argument]:
         arguments: list[Argument] = [self.mode, "ASYNC"]
-        flags = {"NOWAIT": self.no_wait, "PERSISTENT": self.persistent,
-                 "FAILRETAINED": self.fail_if_retained, "ADOPT": self.adopt_orphan}
-        arguments += [keyword for keyword, is_set in flags.items() if is_set]
+        arguments += itertools.compress(
+            ("NOWAIT", "PERSISTENT", "FAILRETAINED", "ADOPT"),
+            (self.no_wait, self.persistent, self.fail_if_retained, self.adopt_orphan))
         if self.timeout is not None:
             if not 0 <= self.timeout < math.inf:
                 raise ValueError(
@@ -116,12 +118,14 @@ class _LockAcquisition:
             yield from await_grant(protocol, lock)
         return lock
 
-    def prepare_command(self) -> tuple[Argument, ...] | None:
-        return None if self._transaction and self._transaction.has_ended else self._command
+    def prepare_command(self, _latest: TransactionState | None) -> bytes | None:
+        if self._transaction and self._transaction.has_ended:
+            return None
+        return encode_command(*self._command)
 
     def make_granted_lock(self, reply: tuple[bytes, ...]) -> LockState:
         return self._create_lock(int(reply[0]), RequestState(self.delivery, is_pending=False),
-                                 Mode(reply[1].decode()))
+                                 MODES_BY_NAME[reply[1]])
 
     def add_lock(self, protocol: Protocol, call: Call[LockState], lock: LockState) -> None:
         protocol.add_lock(lock)
@@ -297,11 +301,11 @@ def release_lock(lock: LockState, has_failed: bool = False, orphan: bool = False
             yield from send_release(send_command(protocol), lambda: protocol.remove_lock(lock),
                                     is_block_exit)
 
-    def prepare_command() -> tuple[Argument, ...] | None:
+    def prepare_command(_latest: TransactionState | None) -> bytes | None:
         if lock.get_held_mode() is None:
             return None
         lock.is_release_sent = True
-        return ("UNLOCK", lock.id)
+        return encode_command("UNLOCK", lock.id)
 
     fast_path = None if has_failed or orphan else FastPath(
         prepare_command, OK_PATTERN, lambda reply: None,

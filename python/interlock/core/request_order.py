@@ -12,7 +12,7 @@ from typing import Any
 
 from interlock.core.call import Call, Result, Steps
 from interlock.core.protocol import Protocol
-from interlock.core.resp import Argument, encode_command
+from interlock.core.resp import Argument, encode_argument
 from interlock.core.state import (
     Conversion,
     LockState,
@@ -160,7 +160,7 @@ def _is_above(mode: Mode | None, other: Mode) -> bool:
 
 def _find_resource(transaction: TransactionState | None, name: str | bytes) -> ResourceState:
     resources = {} if transaction is None else transaction.resources
-    return resources.get(encode_command(name)) or ResourceState()
+    return resources.get(encode_argument(name)) or ResourceState()
 
 
 def _can_change_outcome(request: RequestState) -> bool:

@@ -16,21 +16,32 @@ class Push(NamedTuple):
     arguments: list[Any]
 
 
+def encode_argument(argument: Argument) -> bytes:
+    # Not str(argument), which is the member's name for an enumeration.
+    if isinstance(argument, str):
+        argument = str.encode(argument)
+    elif isinstance(argument, int):
+        argument = b"%d" % argument
+    elif not isinstance(argument, bytes):
+        raise TypeError(f"expected str, bytes or int, got {type(argument).__name__}")
+    if len(argument) > MAX_ARGUMENT_SIZE:
+        raise CommandError(
+            f"an argument has {len(argument)} bytes; the limit is {MAX_ARGUMENT_SIZE}")
+    return b"$%d\r\n%b\r\n" % (len(argument), argument)
+
+
+# These are most of the arguments of the frequent commands.
+_ENCODED_KEYWORDS = {keyword: encode_argument(keyword) for keyword in (
+    "LOCK", "LOCK.ATLEAST", "UNLOCK", "CONVERT", "ASYNC", "NOWAIT", "TIMEOUT", "OWNER", "KEEP",
+    "TXN.OWNER", "TXN.BEGIN", "TXN.END", "NL", "CR", "CW", "PR", "PW", "EX")}
+
+
 def encode_command(*arguments: Argument) -> bytes:
-    parts = [b"*%d\r\n" % len(arguments)]
+    output = b"*%d\r\n" % len(arguments)
     for argument in arguments:
-        # Not str(argument), which is the member's name for an enumeration.
-        if isinstance(argument, str):
-            argument = str.encode(argument)
-        elif isinstance(argument, int):
-            argument = b"%d" % argument
-        elif not isinstance(argument, bytes):
-            raise TypeError(f"expected str, bytes or int, got {type(argument).__name__}")
-        if len(argument) > MAX_ARGUMENT_SIZE:
-            raise CommandError(
-                f"an argument has {len(argument)} bytes; the limit is {MAX_ARGUMENT_SIZE}")
-        parts.append(b"$%d\r\n%b\r\n" % (len(argument), argument))
-    return b"".join(parts)
+        output += (type(argument) is str and _ENCODED_KEYWORDS.get(argument)
+                   or encode_argument(argument))
+    return output
 
 
 class _Aggregate(NamedTuple):

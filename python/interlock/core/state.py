@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from interlock.core.resp import encode_command
+from interlock.core.resp import encode_argument
 from interlock.errors import CommandError, InterlockError
 from interlock.modes import Mode, intersect_modes, is_exchange
 
@@ -74,12 +74,14 @@ class TransactionState(BlockState):
         return not all(delivery.is_complete for delivery in self.adoptions)
 
     def get_resource(self, name: str | bytes) -> ResourceState:
-        return self.resources.setdefault(encode_command(name), ResourceState())
+        key = encode_argument(name)
+        return self.resources.get(key) or self.resources.setdefault(key, ResourceState())
 
     def discard_unused_resource(self, name: str | bytes) -> None:
-        resource = self.get_resource(name)
-        if not resource.locks and resource.unanswered_count == 0:
-            del self.resources[encode_command(name)]
+        key = encode_argument(name)
+        resource = self.resources.get(key)
+        if resource and not resource.locks and resource.unanswered_count == 0:
+            del self.resources[key]
 
 
 @dataclass(eq=False)
