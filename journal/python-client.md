@@ -76,5 +76,25 @@ saves one wake-up of two.
 The load is that of `scripts/benchmark interfaces/python`. The rows are of different sittings. On a busy host, whose CPUs never halt,
 the two clients were equal when interleaved: 291 µs each, with 161 µs of CPU against 143 before. A client has two more descriptors.
 
+`begin_transaction` is direct too. The caller must know that the previous transaction has ended, and the protocol may not have applied its begin yet. So each
+slot of the chain carries the latest transaction. One field for that, which callers write, was rejected: a caller that a signal handler has suspended would overwrite a later value.
+
 **Wrong guess: that the node would then keep spinning between two commands, and so close the gap.** On the busy host, the server's and the
 engine's threads each still slept about once per command. That was not counted on the quiet one.
+
+## The floor
+
+A client of three lines, which sends `LOCK` and `UNLOCK` on a blocking socket and parses nothing, bounds every Python client. These are medians of 3,000 calls, in two runs each, with 8 nodes on 3 CPUs of a busy host.
+
+| µs | Time | The client's CPU |
+|---|--:|--:|
+| Lock and release: that client | 129, 154 | 19, 23 |
+| redis-py on Valkey | 115, 119 | 63, 64 |
+| This client, before | 306, 329 | 168, 179 |
+| With encoded keywords, and no completion object for a direct exchange | 267, 418 | 143, 204 |
+| A transaction of four locks: redis-py | 311, 352 | 165, 185 |
+| This client, before | 1,247; 1,641 | 544, 747 |
+| With those changes and the direct begin | 768, 859 | 406, 440 |
+
+The gain for a single lock is within the noise. Seven of eight locks have a remote master, and a release waits for its acknowledgement, so the node's two round trips alone take as long as both of
+redis-py's calls. **No change to the client can reach redis-py.** That needs a release right with each grant, which costs every contended request a recall.
