@@ -22,7 +22,11 @@ class BasicStoredName {
   BasicStoredName& operator=(const BasicStoredName&) = delete;
 
   std::string_view get_view() const {
-    return {is_inline() ? bytes_.data() : get_slot().bytes, size_};
+    if (is_inline()) {
+      return {bytes_.data(), size_};
+    }
+    const Slot slot = get_slot();
+    return {slot.bytes, slot.size};
   }
 
  private:
@@ -31,6 +35,7 @@ class BasicStoredName {
   struct Slot {
     const char* bytes;
     PoolIndex index;
+    std::uint32_t size;
   };
   static_assert(sizeof(Slot) <= MaxInlineSize);
 
@@ -42,7 +47,7 @@ class BasicStoredName {
   }
 
   std::array<char, MaxInlineSize> bytes_;  // The name, or else a Slot.
-  std::uint8_t size_ = 0;
+  std::uint8_t size_ = 0;                  // UINT8_MAX with a Slot.
 };
 
 // For the records of every lock. It holds a 128-bit hash, or a page's or row's binary key.
@@ -53,19 +58,22 @@ using WideStoredName = BasicStoredName<22>;
 // returns to the kernel after a burst. Every operation is O(1). Not thread-safe.
 class NameStore {
  public:
-  // `name` must be empty, and `bytes` must have at most 255 bytes.
+  static constexpr std::size_t kMaxSize = 272;
+
+  // `name` must be empty, and `bytes` must have at most kMaxSize bytes.
   template <std::size_t Size>
   void assign(BasicStoredName<Size>& name, std::string_view bytes) {
-    INTERLOCK_CHECK(bytes.size() <= UINT8_MAX, "name_size={}", bytes.size());
-    name.size_ = bytes.size();
+    INTERLOCK_CHECK(bytes.size() <= kMaxSize, "name_size={}", bytes.size());
+    name.size_ = bytes.size() <= Size ? bytes.size() : UINT8_MAX;
     if (name.is_inline()) {
       copy_bytes(bytes, name.bytes_.data());
       return;
     }
-    visit_pool(name, [&name, bytes](auto& pool) {
+    visit_pool(bytes.size(), [&name, bytes](auto& pool) {
       const PoolIndex index = pool.allocate();
       bytes.copy(pool[index].data(), bytes.size());
-      const typename BasicStoredName<Size>::Slot slot{pool[index].data(), index};
+      const typename BasicStoredName<Size>::Slot slot{pool[index].data(), index,
+                                                      static_cast<std::uint32_t>(bytes.size())};
       std::memcpy(name.bytes_.data(), &slot, sizeof(slot));
     });
   }
@@ -73,7 +81,7 @@ class NameStore {
   template <std::size_t Size>
   void clear(BasicStoredName<Size>& name) {
     if (!name.is_inline()) {
-      visit_pool(name, [&](auto& pool) { pool.free(name.get_slot().index); });
+      visit_pool(name.get_slot().size, [&](auto& pool) { pool.free(name.get_slot().index); });
     }
     name.size_ = 0;
   }
@@ -91,15 +99,15 @@ class NameStore {
   template <std::size_t... Sizes>
   using SlotPools = std::tuple<Pool<std::array<char, Sizes>>...>;
 
-  // Calls visit(pool) for the smallest size class that holds `name`.
-  [[gnu::noinline]] void visit_pool(const auto& name, auto&& visit) {
+  // Calls visit(pool) for the smallest size class that holds `size` bytes.
+  [[gnu::noinline]] void visit_pool(std::size_t size, auto&& visit) {
     const auto visit_if_large_enough = [&]<std::size_t Size>(Pool<std::array<char, Size>>& pool) {
-      return name.size_ <= Size && (visit(pool), true);
+      return size <= Size && (visit(pool), true);
     };
     std::apply([&](auto&... pools) { return (visit_if_large_enough(pools) || ...); }, pools_);
   }
 
-  SlotPools<24, 32, 48, 64, 80, 96, 128, 160, 192, 256> pools_;
+  SlotPools<24, 32, 48, 64, 80, 96, 128, 160, 192, kMaxSize> pools_;
 };
 
 }  // namespace interlock

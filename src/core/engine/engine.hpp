@@ -18,6 +18,7 @@
 #include "engine/engine_config.hpp"
 #include "membership/membership.hpp"
 #include "protocol/lock_query.hpp"
+#include "protocol/lockspace_usage.hpp"
 #include "protocol/requester_observer.hpp"
 #include "recovery/rebuild_progress.hpp"
 #include "requester/records.hpp"
@@ -184,8 +185,17 @@ class Engine {
   // These two leave out what only the observer knows.
   std::uint32_t get_lock_count() const;
   std::uint32_t get_transaction_count() const;
-  // The part of get_lock_count() that counts against max_lock_count: those held or pending.
+  // The part of get_lock_count() that counts against the default lockspace's max_lock_count.
   std::uint32_t get_application_lock_count() const;
+
+  // Every name and global ID of this class is a qualified name of this table.
+  const LockspaceTable& get_lockspaces() const;
+  // These three need a lockspace of that table.
+  const LockspaceUsage& get_lockspace_usage(LockspaceId lockspace) const;
+  LockspaceLimits get_lockspace_limits(LockspaceId lockspace) const;
+  bool is_thrashing(LockspaceId lockspace) const;
+  // Returns the lockspaces for which any node has sent this one a request since the previous call.
+  LockspaceMask take_requested_lockspaces();
 
   // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
   // part. Returns the number of parts.
@@ -218,6 +228,7 @@ class Engine {
   const LockStore* find_lock_store() const;
   RebuildProgress get_rebuild_progress() const;
   Statistics get_statistics() const;
+  // Of any lockspace that has one.
   const std::optional<ThrashingPeriod>& get_thrashing_period() const;
   const std::deque<DeadlockReport>& get_recent_deadlocks() const;
 

@@ -23,7 +23,7 @@ void check_change_request(const LockChangeRequest& request) {
   if (request.group) {
     check_stored_id(request.group->id);
     require_valid_request(request.group->label.size() <= kMaxLabelSize &&
-                              request.group->global_id.size() <= kMaxGlobalIdSize,
+                              request.group->global_id.size() <= kMaxQualifiedNameSize,
                           "a label or global ID of more than 255 bytes");
   }
   for (const LockChange& change : request.changes) {
@@ -31,7 +31,7 @@ void check_change_request(const LockChangeRequest& request) {
     const bool is_raise = change.type == LockChangeType::raise;
     const bool is_adoption = change.type == LockChangeType::adopt;
     require_valid_request(change.type <= LockChangeType::confirm, "an unknown type of change");
-    require_valid_request(!is_raise || validate_name(change.name).is_ok(), "an invalid name");
+    require_valid_request(!is_raise || is_valid_qualified_name(change.name), "an invalid name");
     require_valid_request(change.mode != Mode::NL ||
                               !(is_raise || is_adoption || change.type == LockChangeType::lower),
                           "a lock in NL");
@@ -78,12 +78,12 @@ void Keeper::handle_message(MemberId sender, const LockChangeRequest& request) {
 }
 
 void Keeper::handle_message(MemberId sender, const ClaimRequest& request) {
-  require_valid_request(validate_name(request.name).is_ok(), "an invalid name");
+  require_valid_request(is_valid_qualified_name(request.name), "an invalid name");
   enqueue_request(sender, request);
 }
 
 void Keeper::handle_message(MemberId sender, const KeeperQuery& query) {
-  require_valid_request(query.name.size() <= kMaxNameSize, "an invalid name");
+  require_valid_request(query.name.size() <= kMaxQualifiedNameSize, "an invalid name");
   require_valid_request(
       query.type != LockQueryType::resource && query.type <= LockQueryType::end_prepared,
       "an unknown type of query");

@@ -29,10 +29,12 @@ class QueryAnswerer {
   }
 
  private:
-  bool has_exact_name() const { return !query_.is_prefix && !query_.name.empty(); }
+  bool has_exact_name() const {
+    return !query_.is_prefix && !lockspaces_.remove_tag(query_.name).empty();
+  }
   bool is_reply_full() const { return std::ssize(reply_.locks) >= kMaxLocksPerMessage; }
   bool is_selected(std::string_view name, TransactionId transaction) const {
-    return matches_name({.name = query_.name, .is_prefix = query_.is_prefix}, name) &&
+    return matches_name(lockspaces_, {.name = query_.name, .is_prefix = query_.is_prefix}, name) &&
            query_.transaction.value_or(transaction) == transaction;
   }
   bool is_claimed(PoolIndex lock) const {
@@ -208,6 +210,7 @@ class QueryAnswerer {
   }
 
   KeeperTables& tables_;
+  const LockspaceTable& lockspaces_ = tables_.context.view.lockspaces;
   LockStore& store_ = tables_.store;
   const CustodyTable& custody_ = tables_.custody;
   const KeeperQuery& query_;

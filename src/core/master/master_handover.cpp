@@ -58,7 +58,7 @@ PoolIndex Master::install_holders(std::span<const TransferredLock> locks,
   const auto is_malformed = [](const TransferredLock& lock) {
     return lock.request ? lock.sequence == 0 : !lock.held_mode;
   };
-  if (name.bytes.empty() || name.bytes.size() > kMaxNameSize || resources_.find(name) != 0 ||
+  if (!is_valid_qualified_name(name.bytes) || resources_.find(name) != 0 ||
       std::ranges::any_of(locks, is_malformed)) {
     throw ProtocolError("a transferred resource is malformed, or this node masters it already");
   }

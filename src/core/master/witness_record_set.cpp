@@ -17,7 +17,7 @@ ModeMask get_modes_excluded_by(WitnessRecord record) {
 }  // namespace
 
 void WitnessRecordSet::apply_record(const WitnessRecordMessage& message) {
-  if (message.name.empty() || message.name.size() > kMaxNameSize) {
+  if (!is_valid_qualified_name(message.name)) {
     throw ProtocolError(
         fmt::format("a witness record has a name of invalid size={}", message.name.size()));
   }

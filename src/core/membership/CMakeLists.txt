@@ -3,7 +3,7 @@ interlock_add_component(membership
           eviction_policy.cpp heartbeat_monitor.cpp join_policy.cpp lifecycle.cpp membership.cpp
           membership_record.cpp node_history.cpp record_changes.cpp record_migration.cpp
           record_replica.cpp response_monitor.cpp
-          host_fence.cpp host_fencer.cpp unfence_policy.cpp
+          host_fence.cpp host_fencer.cpp lockspace_changes.cpp unfence_policy.cpp
   LIBRARIES interlock_base interlock_protocol)
 
 interlock_add_test(membership SHARDS 6

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "membership/host_fence.hpp"
+#include "membership/lockspace_changes.hpp"
 #include "membership/record_migration.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/disk_control.hpp"
@@ -119,7 +120,8 @@ View MembershipRecord::make_view() const {
             .nodes = get_member_nodes(),
             .demoted_nodes = get_member_nodes() & ~get_serving_nodes(),
             .retiring_nodes = get_retiring_nodes(),
-            .departures = departures};
+            .departures = departures,
+            .lockspaces = lockspaces.value};
   for (const MemberEntry& member : members) {
     const NodeId node = get_node(member.id);
     view.nodes_with_recovery_handler |= member.has_recovery_handler ? get_node_bit(node) : 0;
@@ -139,6 +141,11 @@ void validate_record(const MembershipRecord& record) {
   require(record.events.size() <= kMaxEventCount, "too many events");
   validate_timing(record.timing);
   validate_incarnations(record);
+  const Status lockspace_status = validate_lockspaces(record.lockspaces.value);
+  require(lockspace_status.is_ok(), lockspace_status.get_message());
+  require(record.protocol_version >= kLockspaceProtocolVersion ||
+              record.lockspaces.value == LockspaceTable(),
+          "protocol_version is too low for its lockspaces");
   for (const HostFence& fence : record.host_fences) {
     require(find_host_fence(record, get_node(fence.member)) == &fence,
             "a node has two host fences");
@@ -151,7 +158,10 @@ void validate_record(const MembershipRecord& record) {
 }
 
 std::string encode_record(const MembershipRecord& record) {
-  std::string body = encode(record);
+  // Without lockspaces, the bytes are those that the release of the active version writes.
+  const std::uint32_t version =
+      record.lockspaces.value == LockspaceTable() ? record.protocol_version : kAllVersions;
+  std::string body = encode(record, version);
   if (sizeof(RecordHeader) + body.size() > kMaxRecordSize) {
     MembershipRecord shortened = record;
     std::size_t size = sizeof(RecordHeader) + body.size();
@@ -160,7 +170,7 @@ std::string encode_record(const MembershipRecord& record) {
       size -= encode(*first_event++).size();
     }
     shortened.events.erase(shortened.events.begin(), first_event);
-    body = encode(shortened);
+    body = encode(shortened, version);
   }
   return encode(RecordHeader{.body_checksum = XXH3_64bits(body.data(), body.size())}) + body;
 }

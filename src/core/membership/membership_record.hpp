@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "membership/membership_config.hpp"
+#include "protocol/protocol_version.hpp"
 #include "protocol/view.hpp"
 
 namespace interlock {
@@ -164,6 +165,7 @@ struct MembershipRecord {
   std::vector<NodeHistory> node_histories;
   std::vector<HostFence> host_fences;
   std::vector<MembershipEvent> events;  // Oldest first.
+  AddedField<8, LockspaceTable> lockspaces;
   UnknownFields unknown_fields;
 
   // Returns nullptr if `node` is not a member.

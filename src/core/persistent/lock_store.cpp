@@ -1,6 +1,7 @@
 #include "persistent/lock_store.hpp"
 
 #include "protocol/codec.hpp"
+#include "protocol/lockspace_table.hpp"
 
 namespace interlock {
 namespace {
@@ -101,18 +102,18 @@ std::uint64_t compute_stored_size(std::uint64_t lock_count, std::uint64_t group_
 }
 
 bool is_valid_group(const StoredGroup& group) {
-  return group.label.size() <= kMaxLabelSize && group.global_id.size() <= kMaxNameSize;
+  return group.label.size() <= kMaxLabelSize && group.global_id.size() <= kMaxQualifiedNameSize;
 }
 
 bool is_valid_lock(StoredId id, std::string_view name) {
-  return id.number <= kMaxStoredNumber && !name.empty() && name.size() <= kMaxNameSize;
+  return id.number <= kMaxStoredNumber && is_valid_qualified_name(name);
 }
 
 }  // namespace
 
 void LockStore::RecordEncoder::add_operation(const auto& operation) {
   // The largest is a group with two texts.
-  std::array<char, kStoredGroupSize + kMaxLabelSize + kMaxNameSize> buffer;
+  std::array<char, kStoredGroupSize + kMaxLabelSize + kMaxQualifiedNameSize> buffer;
   buffer[0] = static_cast<char>(operation.kCode);
   std::size_t size = 1;
   encode_value(operation, [&](const void* bytes, std::size_t piece_size) {

@@ -26,9 +26,14 @@ struct LockQuery {
   bool restarts_timeout = false;
 };
 
-inline bool matches_name(const OrphanFilter& filter, std::string_view name) {
-  return filter.is_prefix || filter.name.empty() ? name.starts_with(filter.name)
-                                                 : name == filter.name;
+// Both names are qualified, so a filter selects only names of its own lockspace.
+inline bool matches_name(const LockspaceTable& lockspaces, const OrphanFilter& filter,
+                         std::string_view name) {
+  const std::string_view prefix = lockspaces.remove_tag(filter.name);
+  return filter.is_prefix || prefix.empty()
+             ? lockspaces.get_lockspace(name) == lockspaces.get_lockspace(filter.name) &&
+                   lockspaces.remove_tag(name).starts_with(prefix)
+             : name == filter.name;
 }
 
 inline Status make_query_limit_error() {

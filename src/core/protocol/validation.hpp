@@ -6,6 +6,9 @@
 
 #include <interlock/types.hpp>
 
+#include "base/text.hpp"
+#include "protocol/lockspace_table.hpp"
+
 namespace interlock {
 
 template <typename... Arguments>
@@ -24,6 +27,26 @@ inline Status validate_name(std::string_view name) {
              ? make_argument_error("a resource name has 1 to {} bytes, not {}", kMaxNameSize,
                                    name.size())
              : Status();
+}
+
+inline constexpr std::size_t kMaxLockspaceNameSize = 32;
+
+inline Status validate_lockspace_name(std::string_view name) {
+  constexpr std::string_view kAlphabet = "abcdefghijklmnopqrstuvwxyz0123456789_-";
+  return name.empty() || name.size() > kMaxLockspaceNameSize ||
+                 name.find_first_not_of(kAlphabet) != std::string_view::npos
+             ? make_argument_error(
+                   "a lockspace name has 1 to {} characters of a-z, 0-9, _ and -, not {}",
+                   kMaxLockspaceNameSize, quote_text(escape_bytes(name.substr(0, kMaxNameSize))))
+             : Status();
+}
+
+inline Status make_limit_error(std::string_view lockspace_name, std::string_view limit_name,
+                               std::uint32_t limit) {
+  return {RetryCause::limit, lockspace_name == kDefaultLockspaceName
+                                 ? fmt::format("this node has reached {}={}", limit_name, limit)
+                                 : fmt::format("lockspace {} has reached {}={} on this node",
+                                               lockspace_name, limit_name, limit)};
 }
 
 inline Status make_lock_error(LockId lock, std::string_view predicate) {

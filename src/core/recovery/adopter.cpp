@@ -13,8 +13,9 @@ Result<LockId> Adopter::request_adoption(const LockRequest& request) {
   }
   INTERLOCK_RETURN_IF_ERROR(requester_.validate_request(request));
   if (is_record_full_ && !request.options.adopt_orphan) {
-    return make_limit_error(context_, "the limit of members and unrecovered departures",
-                            kRecoveryBacklogLimit + kMaxNodeCount);
+    return requester_.get_quotas().refuse_operation(
+        context_.view.lockspaces.get_lockspace(request.name),
+        "the limit of members and unrecovered departures", kRecoveryBacklogLimit + kMaxNodeCount);
   }
   LockRequest adoption = request;
   adoption.options.fail_if_retained = request.options.adopt_orphan;

@@ -106,7 +106,7 @@ void LockQueryClient::deliver_round(std::uint64_t round_id) {
 
 void LockQueryClient::handle_report(MemberId /*sender*/, const LockQueryReport& report) {
   for (const auto& [details, sequence] : report.locks) {
-    if (details.name.size() > kMaxNameSize || details.label.size() > kMaxLabelSize) {
+    if (details.name.size() > kMaxQualifiedNameSize || details.label.size() > kMaxLabelSize) {
       throw ProtocolError("a reported lock has a name or a label of more than 255 bytes");
     }
   }

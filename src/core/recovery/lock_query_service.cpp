@@ -61,7 +61,7 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
     return;
   }
   const HashedName name(route.name);
-  if (!validate_name(route.name).is_ok()) {
+  if (!is_valid_qualified_name(route.name)) {
     throw ProtocolError(fmt::format("a query has a name of invalid size={}", route.name.size()));
   }
   if (!try_restore_name(name, query.asked_predecessors)) {

@@ -145,8 +145,9 @@ std::vector<PoolIndex> Admission::list_chained_waits() {
   for (std::uint32_t count = 0; count < context_.slice_size && scan_cursor_ != 0; ++count) {
     const PoolIndex lock = table_.get_requests()[scan_cursor_].lock;
     const PoolIndex transaction = table_[lock].transaction;
-    if (transaction != 0 && table_.has_request(lock, RequestState::queued) &&
-        !table_.is_cancelled(lock) && has_blocked(transaction)) {
+    if (transaction != 0 && table_.get_lockspace(lock) == lockspace_ &&
+        table_.has_request(lock, RequestState::queued) && !table_.is_cancelled(lock) &&
+        has_blocked(transaction)) {
       locks.push_back(lock);
     }
     scan_cursor_ = waits.find_next(scan_cursor_ + 1);

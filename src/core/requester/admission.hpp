@@ -14,12 +14,16 @@ namespace interlock {
 // During one, while many transactions are chained, a transaction that blocks another is refused
 // instead of queued. A queued request is never refused, so a cycle ends only with `deadlock`.
 // It also admits transactions while fewer than a limit run. Each refusal lowers that limit, and
-// each other end raises it. Not thread-safe.
+// each other end raises it. Each lockspace has its own. Not thread-safe.
 class Admission {
  public:
   Admission(NodeContext& context, const RequesterLimits& limits, LockTable& table,
-            RequestCompleter& completer)
-      : context_(context), limits_(limits), table_(table), completer_(completer) {}
+            RequestCompleter& completer, LockspaceId lockspace)
+      : context_(context),
+        limits_(limits),
+        table_(table),
+        completer_(completer),
+        lockspace_(lockspace) {}
 
   void record_notice(deadlock::ThrashingNotice notice);
   void handle_message(MemberId sender, const BlockingProbeReply& reply);
@@ -72,6 +76,7 @@ class Admission {
   LockTable& table_;
   TransactionTable& transactions_ = table_.get_transactions();
   RequestCompleter& completer_;
+  LockspaceId lockspace_;
 
   MonotonicTime first_notice_time_;  // Of the current series.
   MonotonicTime series_end_time_ = MonotonicTime::min();

@@ -137,7 +137,7 @@ void AnswerHandler::handle_refused(MemberId /*sender*/, const RefusedMessage& me
 void AnswerHandler::handle_conflict(LockIndex lock, const RefusedMessage& message) {
   const LockRecord& record = table_[lock];
   if (table_.get_request(lock).has_wait_limit) [[unlikely]] {
-    admission_.record_refusal(lock);
+    admissions_[table_.get_lockspace(lock)].record_refusal(lock);
   }
   if (record.held_mode) {
     const bool needs_update =

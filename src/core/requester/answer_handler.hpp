@@ -15,14 +15,14 @@ class AnswerHandler {
  public:
   AnswerHandler(const NodeContext& context, LockTable& table, RevocableGrants& grants,
                 MasterLink& link, BlockingNotifier& notifier, RequestCompleter& completer,
-                Admission& admission)
+                PerLockspace<Admission>& admissions)
       : context_(context),
         table_(table),
         grants_(grants),
         link_(link),
         notifier_(notifier),
         completer_(completer),
-        admission_(admission) {}
+        admissions_(admissions) {}
 
   void handle_granted(MemberId sender, const GrantedMessage& message);
   void handle_queued(MemberId sender, const QueuedMessage& message);
@@ -63,7 +63,7 @@ class AnswerHandler {
   MasterLink& link_;
   BlockingNotifier& notifier_;
   RequestCompleter& completer_;
-  Admission& admission_;
+  PerLockspace<Admission>& admissions_;
   bool are_departures_expired_ = false;  // Of the current view.
   std::uint64_t highest_sequence_ = 0;
   bool is_restoring_ = false;

@@ -56,7 +56,7 @@ void KeeperLink::handle_message(MemberId sender, const KeeperReply& reply) {
     throw ProtocolError(fmt::format("a keeper's reply with number={} is invalid", reply.number));
   }
   for (const LockDetails& details : reply.locks) {
-    if (details.name.size() > kMaxNameSize || details.label.size() > kMaxLabelSize) {
+    if (details.name.size() > kMaxQualifiedNameSize || details.label.size() > kMaxLabelSize) {
       throw ProtocolError("a reported lock has a name or a label of more than 255 bytes");
     }
   }

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxQueryCount = 65536;
 }  // namespace
 
 Status Locator::locate(std::string_view name, EventTarget target) {
-  if (Status status = validate_name(name); !status.is_ok()) {
+  if (Status status = validate_name(context_.view.lockspaces.remove_tag(name)); !status.is_ok()) {
     return status;
   }
   if (queries_.size() >= kMaxQueryCount) {

@@ -3,6 +3,8 @@
 namespace interlock {
 namespace {
 
+static_assert(kMaxQualifiedNameSize <= NameStore::kMaxSize);
+
 // A timeout bounds the wait in a queue. So that a short one does not fail a request for a free
 // resource, the master has at least this long for its first answer.
 constexpr Duration kMinAnswerTimeout = std::chrono::milliseconds(20);
@@ -33,7 +35,7 @@ LockIndex LockTable::create_lock(std::string_view name) {
 void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolIndex transaction) {
   LockRecord& record = locks_[lock];
   record.owner = check_transition(record.owner, LockOwner::application);
-  ++application_lock_count_;
+  ++usages_[get_lockspace(lock)].lock_count;
   write_lock_count_ += is_application_write_lock(record) ? 1 : 0;
   record.notice_context = request.notice_target.context;
   set_notice_queue(lock, request.notice_target.queue);
@@ -107,7 +109,7 @@ void LockTable::mark_released(LockIndex lock, PoolIndex acknowledgement) {
   transactions_.remove_lock(lock);
   set_transaction(lock, 0);
   if (record.owner == LockOwner::application) {
-    --application_lock_count_;
+    --usages_[get_lockspace(lock)].lock_count;
     write_lock_count_ -= is_application_write_lock(record) ? 1 : 0;
     context_.observer->handle_lock_end(record.notice_context);
   }
@@ -157,6 +159,7 @@ RequestRecord& LockTable::create_request(LockIndex lock, Mode mode, const Reques
   request.grant_time_ms_ =
       std::exchange(record.request.word_, RequestOrGrantTime::kTimeModulus + index);
   unqueued_requests_.push_back(requests_, index);
+  ++usages_[get_lockspace(lock)].pending_request_count;
 
   const bool has_zero_timeout = options.timeout == Duration::zero();
   request.request = {.attempt = ++record.version, .mode = mode};
@@ -245,6 +248,7 @@ void LockTable::end_request(LockIndex lock, bool is_granted) {
   }
   record.request.word_ = request.grant_time_ms_;
   requests_.free(index);
+  --usages_[get_lockspace(lock)].pending_request_count;
   ++record.version;
   if (record.transaction != 0) {
     transactions_.add_lock(lock);
@@ -362,6 +366,7 @@ LockDescription LockTable::describe_lock(PoolIndex lock) const {
 
 void LockTable::destroy_transaction(PoolIndex transaction) {
   wait_index_.remove_transaction(transaction);
+  --usages_[transactions_[transaction].lockspace].transaction_count;
   transactions_.records_.free(transaction);
 }
 

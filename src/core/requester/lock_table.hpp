@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/sparse_array.hpp"
+#include "protocol/lockspace_usage.hpp"
 #include "requester/lock_name_index.hpp"
 #include "requester/wait_index.hpp"
 
@@ -176,8 +177,6 @@ class LockTable {
   void prefetch_named_locks(std::uint64_t name_hash) const { name_index_.prefetch_lock(name_hash); }
 
   const Pool<LockRecord>& get_locks() const { return locks_; }
-  // The locks that are held or pending. An ended one keeps its record until its master answers.
-  std::uint32_t get_application_lock_count() const { return application_lock_count_; }
   // Whether a lock that is_owned() holds CW or a higher mode. Reads only the transactions, and the
   // remaining locks of those that have ended.
   bool has_owned_write_lock() const;
@@ -187,8 +186,21 @@ class LockTable {
   const WaitIndex& get_wait_index() const { return wait_index_; }
   const TransactionTable& get_transactions() const { return transactions_; }
   TransactionTable& get_transactions() { return transactions_; }
+  PoolIndex create_transaction(const TransactionRequest& request) {
+    ++usages_[request.lockspace].transaction_count;
+    return transactions_.create_transaction(request);
+  }
   // Needs a transaction without locks.
   void destroy_transaction(PoolIndex transaction);
+
+  LockspaceId get_lockspace(LockIndex lock) const {
+    const LockspaceTable& lockspaces = context_.view.lockspaces;
+    return lockspaces.is_empty() ? kDefaultLockspace
+                                 : lockspaces.get_lockspace(locks_[lock].name.get_view());
+  }
+  // This class keeps the numbers of locks, requests and transactions.
+  LockspaceUsage& get_usage(LockspaceId lockspace) { return usages_[lockspace]; }
+  const LockspaceUsage& get_usage(LockspaceId lockspace) const { return usages_[lockspace]; }
 
   void trim_memory(TrimBudget& budget);
 
@@ -229,8 +241,7 @@ class LockTable {
 
   const NodeContext& context_;
   Pool<LockRecord> locks_;
-  std::uint32_t application_lock_count_ = 0;
-  std::uint32_t write_lock_count_ = 0;            // Those of them that hold CW or a higher mode.
+  std::uint32_t write_lock_count_ = 0;            // The application's, in CW or a higher mode.
   SparseArray<FencingToken> transaction_tokens_;  // Of the locks that have a transaction.
   Pool<LockExtension> extensions_;
   Pool<RequestRecord> requests_;
@@ -243,6 +254,7 @@ class LockTable {
   IndexList<RequestRecord> unqueued_requests_;
   std::uint64_t last_request_number_ = 0;
   std::uint32_t last_generation_;
+  std::array<LockspaceUsage, kMaxLockspaceCount> usages_;
 };
 
 }  // namespace interlock

@@ -72,6 +72,9 @@ void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
 }
 
 void PersistentLockPublisher::erase_publication(PoolIndex lock) {
+  if (get_role(lock) == PublicationRole::guard) {
+    --table_.get_usage(table_.get_lockspace(lock)).guard_count;
+  }
   publications_.set_publication(lock, {});
   adopted_locks_.erase(lock);
   replaced_locks_.erase(lock);
@@ -185,6 +188,7 @@ TransactionId PersistentLockPublisher::get_original_transaction(PoolIndex lock) 
 void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Adoption& replaced) {
   publications_.set_publication(
       lock, {id, table_.get_request(lock).request.mode, PublicationRole::guard});
+  ++table_.get_usage(table_.get_lockspace(lock)).guard_count;
   if (replaced.predecessor != LockReference()) {
     replaced_locks_[lock] = replaced;
   }

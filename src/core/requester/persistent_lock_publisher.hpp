@@ -27,7 +27,6 @@ class PersistentLockPublisher {
   PublicationRole get_role(PoolIndex lock) const { return get_publication(lock).role; }
   // Whether `lock` is a guard or a former holder, and so belongs to no application.
   bool is_orphan(PoolIndex lock) const { return get_role(lock) > PublicationRole::holder; }
-  std::uint32_t get_guard_count() const { return publications_.get_guard_count(); }
   // Whether the log may have a lock that only this node's locks cover.
   bool has_logged_locks() const { return !publications_.is_empty() || link_.has_pending_change(); }
 

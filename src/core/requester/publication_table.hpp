@@ -24,7 +24,6 @@ struct Publication {
 class PublicationTable {
  public:
   bool is_empty() const { return size_ == 0; }
-  std::uint32_t get_guard_count() const { return guard_count_; }
 
   Publication get_publication(PoolIndex lock) const {
     if (lock / kChunkSize >= chunks_.size() || chunks_[lock / kChunkSize].size == 0) {
@@ -46,8 +45,6 @@ class PublicationTable {
         (publication.role != PublicationRole::none ? 1 : 0) - (slot.role != 0 ? 1 : 0);
     chunk.size += change;
     size_ += change;
-    guard_count_ -= static_cast<PublicationRole>(slot.role) == PublicationRole::guard ? 1 : 0;
-    guard_count_ += publication.role == PublicationRole::guard ? 1 : 0;
     slot = {publication.id.origin, static_cast<std::uint32_t>(publication.id.number),
             static_cast<std::uint32_t>(publication.id.number >> 32),
             static_cast<std::uint32_t>(publication.mode),
@@ -79,7 +76,6 @@ class PublicationTable {
 
   std::vector<Chunk> chunks_;
   std::int64_t size_ = 0;
-  std::uint32_t guard_count_ = 0;
 };
 
 }  // namespace interlock

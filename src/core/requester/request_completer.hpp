@@ -23,6 +23,7 @@ class RequestCompleter {
 
   void count_request(LockIndex lock) {
     ++context_.statistics.request_count;
+    ++table_.get_usage(table_.get_lockspace(lock)).request_count;
     monitor_.record_request(context_.now, table_[lock].name.get_view());
   }
   void record_local_grants(std::string_view name, std::uint32_t count) {

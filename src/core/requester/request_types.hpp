@@ -7,6 +7,7 @@
 #include "base/time.hpp"
 #include "deadlock/thrashing_messages.hpp"
 #include "protocol/engine_event.hpp"
+#include "protocol/lockspace_table.hpp"
 
 namespace interlock {
 
@@ -31,6 +32,7 @@ struct TransactionRequest {
   std::uint32_t victim_cost = 0;
   EventTarget notice_target;   // Receives abort_requested.
   std::uint64_t sequence = 0;  // From Engine::reserve_transaction_sequences(), or 0 for the next.
+  LockspaceId lockspace = kDefaultLockspace;  // Whose quota and admission apply.
 };
 
 struct StartedTransaction {

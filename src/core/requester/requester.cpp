@@ -1,5 +1,6 @@
 #include "requester/requester.hpp"
 
+#include "base/status_macros.hpp"
 #include "requester/errors.hpp"
 
 namespace interlock {
@@ -17,7 +18,8 @@ Status Requester::validate_request(const LockRequest& request) const {
       table_.get_transactions().find_transaction(request.transaction) == 0) {
     return make_unknown_transaction_error();
   }
-  if (Status status = validate_name(request.name); !status.is_ok()) {
+  if (Status status = validate_name(context_.view.lockspaces.remove_tag(request.name));
+      !status.is_ok()) {
     return status;
   }
   return validate_mode_and_options(request.mode, request.options);
@@ -27,9 +29,8 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (Status status = validate_request(request); !status.is_ok()) {
     return status;
   }
-  if (get_application_lock_count() >= limits_.max_lock_count) {
-    return make_limit_error(context_, "max_lock_count", limits_.max_lock_count);
-  }
+  INTERLOCK_RETURN_IF_ERROR(
+      quotas_.check_new_lock(context_.view.lockspaces.get_lockspace(request.name)));
   const HashedName name(request.name);
   const PoolIndex reservation = request.is_adoption || request.options.persistent ||
                                         unsent_requests_.may_conflict(name.hash, request.mode)
@@ -89,16 +90,19 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
           : grants_.find_usable_delegation(name, request.mode);
   if (!is_reserved && delegation == 0) {
     const NodeId node = routes_.find_route(name);
+    const LockspaceId lockspace = table_.get_lockspace(lock);
+    Admission& admission = admissions_[lockspace];
     if (record.get_state() == RequestState::created) {
-      if (window_.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
-        return make_limit_error(context_, "max_unanswered_request_count",
-                                limits_.max_unanswered_request_count);
+      const RequestWindow& window = windows_[lockspace];
+      if (window.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
+        return quotas_.refuse_operation(lockspace, "max_unanswered_request_count",
+                                        limits_.max_unanswered_request_count);
       }
-      if (admission_.get_period() && admission_.try_refuse_retry(lock, name)) [[unlikely]] {
+      if (admission.get_period() && admission.try_refuse_retry(lock, name)) [[unlikely]] {
         table_.set_request_state(lock, RequestState::backlogged);
         return {};
       }
-      if (window_.must_wait(node) && !request.has_flag(kAdoption) && !continues_transaction(lock))
+      if (window.must_wait(node) && !request.has_flag(kAdoption) && !continues_transaction(lock))
           [[unlikely]] {
         return add_to_backlog(lock, name, node);
       }
@@ -108,7 +112,7 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     }
     table_.set_request_state(lock, RequestState::admitted);
     request.flags |= request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
-    admission_.limit_wait(lock);
+    admission.limit_wait(lock);
     link_.send_acquire(lock, node);
     return {};
   }
@@ -139,11 +143,13 @@ bool Requester::continues_transaction(PoolIndex lock) const {
 
 [[gnu::noinline]] Status Requester::add_to_backlog(PoolIndex lock, const HashedName& name,
                                                    NodeId node) {
-  if (window_.is_overloaded(node)) {
-    count_refusals(context_.statistics, RetryCause::master_overload);
+  const LockspaceId lockspace = table_.get_lockspace(lock);
+  RequestWindow& window = windows_[lockspace];
+  if (window.is_overloaded(node)) {
+    quotas_.count_refusal(lockspace, RetryCause::master_overload);
     return make_retryable_error(RetryCause::master_overload);
   }
-  window_.add_to_backlog(node, name.hash, add_unsent_request(lock, name));
+  window.add_to_backlog(node, name.hash, add_unsent_request(lock, name));
   table_.set_request_state(lock, RequestState::backlogged);
   return {};
 }
@@ -306,10 +312,12 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
       is_at_least(held_mode, mode)) {
     return make_persistence_error(id);
   }
-  begin_conversion(lock);
   if (is_at_least(table_[lock].held_mode.value_or(Mode::NL), mode)) {
+    begin_conversion(lock);
     convert_down(lock, mode, options, target);
   } else {
+    INTERLOCK_RETURN_IF_ERROR(quotas_.check_new_request(table_.get_lockspace(lock)));
+    begin_conversion(lock);
     convert_up(lock, mode, options, target);
   }
   return {};
@@ -336,6 +344,7 @@ Status Requester::request_conversion_behind_writes(LockId id, Mode mode,
   if (options.adopt_orphan || table_[lock].request != 0) {
     return options.adopt_orphan ? make_adoption_error() : make_pending_request_error(id);
   }
+  INTERLOCK_RETURN_IF_ERROR(quotas_.check_new_request(table_.get_lockspace(lock)));
   grants_.collect_upgrade(lock);
   begin_conversion(lock);
   table_.begin_request(lock, mode, options, target).request.flags |= kBehindWrites;
@@ -383,7 +392,7 @@ void Requester::convert_up(PoolIndex lock, Mode mode, const RequestOptions& opti
   }
   table_.begin_request(lock, mode, options, target).request.flags |= predict_upgrade(mode);
   table_.set_request_state(lock, RequestState::admitted);
-  admission_.limit_wait(lock);
+  admissions_[table_.get_lockspace(lock)].limit_wait(lock);
   link_.send_update(lock);
 }
 
@@ -541,7 +550,8 @@ Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
   }
   const HashedName name(name_bytes);
   const NodeId node = routes_.find_route(name);
-  if (!routes_.needs_round_trip(name) || window_.must_wait(node) ||
+  if (!routes_.needs_round_trip(name) ||
+      windows_[context_.view.lockspaces.get_lockspace(name_bytes)].must_wait(node) ||
       unsent_requests_.may_conflict(name.hash, mode) ||
       grants_.find_usable_delegation(name, mode) != 0) {
     return {};
@@ -569,12 +579,18 @@ Status Requester::prefetch_release(LockId id) {
 
 MonotonicTime Requester::get_next_deadline() const {
   if (transactions_.has_background_work() || notifier_.has_pending_notices() ||
-      completer_.can_deliver_grants() || window_.can_admit() ||
-      unsent_requests_.has_changed_names()) {
+      completer_.can_deliver_grants() || unsent_requests_.has_changed_names()) {
     return context_.now;
   }
-  return std::min({table_.get_next_timeout(), grants_.get_next_deadline(),
-                   link_.get_next_deadline(), admission_.get_next_deadline()});
+  MonotonicTime deadline =
+      std::min({table_.get_next_timeout(), grants_.get_next_deadline(), link_.get_next_deadline()});
+  admissions_.visit_values([&](const Admission& admission) {
+    deadline = std::min(deadline, admission.get_next_deadline());
+  });
+  windows_.visit_values([&](const RequestWindow& window) {
+    deadline = window.can_admit() ? context_.now : deadline;
+  });
+  return deadline;
 }
 
 void Requester::run_timers() {
@@ -586,13 +602,15 @@ void Requester::run_timers() {
        count < kMaxTimeoutCount && table_.get_next_timeout() <= context_.now; ++count) {
     completer_.fail_request(table_.get_next_timeout_lock(), StatusCode::timeout);
   }
-  admission_.run_timers();
+  admissions_.visit_values([](Admission& admission) { admission.run_timers(); });
   for (const std::uint64_t name_hash : unsent_requests_.take_changed_names()) {
     dispatch_due_requests(name_hash);
   }
-  window_.admit_backlogs([this](std::uint64_t name_hash, std::uint64_t number) {
-    unsent_requests_.mark_due(name_hash, number);
-    dispatch_due_requests(name_hash);
+  windows_.visit_values([this](RequestWindow& window) {
+    window.admit_backlogs([this](std::uint64_t name_hash, std::uint64_t number) {
+      unsent_requests_.mark_due(name_hash, number);
+      dispatch_due_requests(name_hash);
+    });
   });
   if (transactions_.has_background_work()) {
     transactions_.run_slice();

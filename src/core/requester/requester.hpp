@@ -70,7 +70,10 @@ class Requester {
   TransactionOperations& get_transactions() { return transactions_; }
   AnswerHandler& get_answer_handler() { return answer_handler_; }
   RequestCompleter& get_completer() { return completer_; }
-  Admission& get_admission() { return admission_; }
+  PerLockspace<Admission>& get_admissions() { return admissions_; }
+  // It handles the messages that concern no lockspace.
+  Admission& get_admission() { return admissions_[kDefaultLockspace]; }
+  LockspaceQuotas& get_quotas() { return quotas_; }
   Acknowledgements& get_acknowledgements() { return acknowledgements_; }
   Restorer& get_restorer() { return restorer_; }
   MasterLink& get_link() { return link_; }
@@ -79,10 +82,6 @@ class Requester {
   const LockTable& get_table() const { return table_; }
   std::uint32_t get_delegation_count() const { return grants_.get_delegation_count(); }
   // Does not count delegations and reservations.
-  // What counts against max_lock_count. Guards do not, since the keeper cannot refuse an orphan.
-  std::uint32_t get_application_lock_count() const {
-    return table_.get_application_lock_count() - link_.get_publisher().get_guard_count();
-  }
   std::uint32_t get_lock_count() const {
     return table_.get_locks().get_size() - get_delegation_count() - grants_.get_reservation_count();
   }
@@ -118,19 +117,24 @@ class Requester {
   LockTable table_;
   RevocableGrants grants_{context_, policy_, table_};
   Acknowledgements acknowledgements_{context_};
-  RequestWindow window_{context_, limits_.request_window};
+  LockspaceQuotas quotas_{context_, limits_, table_};
+  PerLockspace<RequestWindow> windows_{[this](LockspaceId /*lockspace*/) {
+    return RequestWindow(context_, limits_.request_window);
+  }};
   // clang-format off
-  MasterLink link_{context_, table_, grants_, routes_, acknowledgements_, window_,
+  MasterLink link_{context_, table_, grants_, routes_, acknowledgements_, windows_,
                    policy_.max_release_delay};
   // clang-format on
   UnsentRequestIndex& unsent_requests_ = link_.get_unsent_requests();
   BlockingNotifier notifier_{context_, table_, grants_};
   RequestCompleter completer_{context_, table_, grants_, link_, notifier_};
-  Admission admission_{context_, limits_, table_, completer_};
-  AnswerHandler answer_handler_{context_,  table_,     grants_,   link_,
-                                notifier_, completer_, admission_};
+  PerLockspace<Admission> admissions_{[this](LockspaceId lockspace) {
+    return Admission(context_, limits_, table_, completer_, lockspace);
+  }};
+  AnswerHandler answer_handler_{context_,  table_,     grants_,    link_,
+                                notifier_, completer_, admissions_};
   Restorer restorer_{context_, table_, acknowledgements_, link_, notifier_, completer_};
-  TransactionOperations transactions_{context_, limits_, table_, acknowledgements_, completer_};
+  TransactionOperations transactions_{context_, quotas_, table_, acknowledgements_, completer_};
   UpgradePredictor upgrade_predictor_;
 };
 

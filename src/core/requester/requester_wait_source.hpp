@@ -10,7 +10,7 @@ class RequesterWaitSource final : public WaitSource {
  public:
   RequesterWaitSource(const NodeContext& context, Requester& requester)
       : context_(context),
-        admission_(requester.get_admission()),
+        admissions_(requester.get_admissions()),
         completer_(requester.get_completer()),
         table_(requester.get_table()) {}
 
@@ -31,7 +31,8 @@ class RequesterWaitSource final : public WaitSource {
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
   bool cancel_victim(LockVersion lock) override;
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {
-    admission_.record_notice(std::move(notice));
+    admissions_[context_.view.lockspaces.get_lockspace(notice.name)].record_notice(
+        std::move(notice));
   }
 
  private:
@@ -42,7 +43,7 @@ class RequesterWaitSource final : public WaitSource {
   TransactionSummary summarize_part(PoolIndex lock) const;
 
   const NodeContext& context_;
-  Admission& admission_;
+  PerLockspace<Admission>& admissions_;
   RequestCompleter& completer_;
   LockTable& table_;
   const WaitIndex& index_ = table_.get_wait_index();

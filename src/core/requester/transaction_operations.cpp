@@ -22,10 +22,8 @@ Result<StartedTransaction> TransactionOperations::begin_transaction(
   if (Status status = validate_joined_id(request.joined_id); !status.is_ok()) {
     return status;
   }
-  if (transactions_.get_records().get_size() >= limits_.max_transaction_count) {
-    return make_limit_error(context_, "max_transaction_count", limits_.max_transaction_count);
-  }
-  const PoolIndex index = transactions_.create_transaction(request);
+  INTERLOCK_RETURN_IF_ERROR(quotas_.check_new_transaction(request.lockspace));
+  const PoolIndex index = table_.create_transaction(request);
   return StartedTransaction{transactions_.get_handle(index), transactions_[index].id};
 }
 

@@ -1,24 +1,24 @@
 // The application's operations on transactions. Engine documents them.
 #pragma once
 
-#include "protocol/requester_limits.hpp"
+#include "requester/lockspace_quotas.hpp"
 #include "requester/request_completer.hpp"
 
 namespace interlock {
 
 class TransactionOperations {
  public:
-  TransactionOperations(NodeContext& context, const RequesterLimits& limits, LockTable& table,
+  TransactionOperations(NodeContext& context, LockspaceQuotas& quotas, LockTable& table,
                         Acknowledgements& acknowledgements, RequestCompleter& completer)
       : context_(context),
-        limits_(limits),
+        quotas_(quotas),
         table_(table),
         acknowledgements_(acknowledgements),
         completer_(completer) {}
 
   Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
   TransactionHandle add_transaction(std::uint64_t sequence) {
-    return transactions_.get_handle(transactions_.create_transaction({.sequence = sequence}));
+    return transactions_.get_handle(table_.create_transaction({.sequence = sequence}));
   }
   std::uint64_t reserve_sequences(std::uint64_t count) {
     return transactions_.reserve_sequences(count);
@@ -66,7 +66,7 @@ class TransactionOperations {
   void release_prepared_locks(const EndingTransaction& ending);
 
   NodeContext& context_;
-  const RequesterLimits& limits_;
+  LockspaceQuotas& quotas_;
   LockTable& table_;
   TransactionTable& transactions_ = table_.get_transactions();
   Acknowledgements& acknowledgements_;

@@ -11,7 +11,7 @@ Result<PoolIndex> TransactionPreparer::find_unprepared_transaction(
   if (transaction == 0 || transactions_[transaction].is_ending) {
     return make_unknown_transaction_error();
   }
-  INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
+  INTERLOCK_RETURN_IF_ERROR(validate_global_id(context_.view.lockspaces.remove_tag(global_id)));
   if (!transactions_[transaction].global_id.empty()) {
     return make_argument_error("the transaction is already prepared");
   }

@@ -24,6 +24,7 @@ PoolIndex TransactionTable::create_transaction(const TransactionRequest& request
   }
   transaction.notice_target = request.notice_target;
   transaction.generation = ++last_generation_ & kMaxGeneration;
+  transaction.lockspace = request.lockspace;
   transaction.is_joined = request.joined_id.has_value();
   set_victim_cost(index, request.victim_cost);
   return index;

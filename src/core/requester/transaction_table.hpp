@@ -27,7 +27,6 @@ class TransactionTable {
   std::uint64_t reserve_sequences(std::uint64_t count) {
     return std::exchange(last_sequence_, last_sequence_ + count) + 1;
   }
-  PoolIndex create_transaction(const TransactionRequest& request);
   // Returns 0 unless `handle` names a transaction that has not ended.
   PoolIndex find_transaction(TransactionHandle handle) const;
   TransactionHandle get_handle(PoolIndex transaction) const {
@@ -62,6 +61,7 @@ class TransactionTable {
  private:
   friend class LockTable;
 
+  PoolIndex create_transaction(const TransactionRequest& request);
   // These enclose each change of a lock's transaction, attachment, request or held mode.
   void remove_lock(LockIndex lock);
   void add_lock(LockIndex lock);
