@@ -101,7 +101,8 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   Client client(cluster);
   FaultInjector injector(cluster, random);
   Workload workload(cluster, client, random,
-                    draw_workload_profile(random, cluster.get_node_count(), network_delay));
+                    draw_workload_profile(random, cluster.get_node_count(), network_delay,
+                                          seed >= kFirstRangeSeed));
   RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
   FaultSchedule schedule(cluster, injector, workload, random, is_extended, has_planned_changes);
@@ -128,14 +129,16 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const bool has_planned_changes = seed >= kFirstHandoverSeed && seed < kFirstVoterSeed;
+  const bool has_planned_changes = seed >= kFirstRangeSeed
+                                       ? seed % 4 == 1
+                                       : seed >= kFirstHandoverSeed && seed < kFirstVoterSeed;
   const bool is_extended = seed >= kFirstExtendedSeed && !has_planned_changes &&
                            (seed < kFirstVoterSeed || seed % 4 == 0);
   ClusterOptions options = draw_cluster_options(random);
   if (is_extended) {
     randomize_timing(random, options);
   }
-  if (seed >= kFirstVoterSeed) {
+  if (seed >= kFirstVoterSeed && seed < kFirstRangeSeed) {
     options.voters = make_voter_options(options);
   }
   UpgradeSchedule upgrade_schedule(seed);

@@ -172,7 +172,8 @@ class Engine {
   // held mode.
   Status end_acknowledgement(LockId lock);
   // Returns the lock that request_at_least() would reuse, or LockId::none.
-  Result<LockId> find_strongest_lock(TransactionHandle transaction, std::string_view name);
+  Result<LockId> find_strongest_lock(TransactionHandle transaction, std::string_view name,
+                                     RangeView range = {});
   // These six need a lock that exists.
   FencingToken get_stored_token(LockId lock) const;  // See LockTable.
   LockId get_lock_id(PoolIndex index) const;

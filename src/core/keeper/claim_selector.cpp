@@ -1,9 +1,9 @@
 // Selects the persistent lock that an adoption takes over.
 //
-// A recovery handler's request has only a name, a mode and a transaction. It replaces a persistent
-// lock only if those identify one. Otherwise it gets a plain lock, and each persistent lock becomes
-// an orphan later: an extra orphan can be purged, but a lost lock cannot be restored. It never
-// replaces a prepared lock, since the end of the handler's transaction would release that.
+// A recovery handler's request has only a name, a range, a mode and a transaction. It replaces a
+// persistent lock only if those identify one. Otherwise it gets a plain lock, and each persistent
+// lock becomes an orphan later: an extra orphan can be purged, but a lost lock cannot be restored.
+// It never replaces a prepared lock, since the end of the handler's transaction would release that.
 #include "keeper/keeper_tables.hpp"
 
 namespace interlock {
@@ -40,8 +40,15 @@ class ClaimSelector {
     return custody_.find_claim(store_.get_lock(lock).id);
   }
 
-  bool visit_locks(Mode mode, const LockStore::Visitor& visit) {
+  bool visit_overlapping_locks(Mode mode, const LockStore::Visitor& visit) {
     return store_.visit_name(request_.name, mode, [&](PoolIndex lock) {
+      ++tables_.visited_count;
+      return !store_.get_lock(lock).range.overlaps(range_) || visit(lock);
+    });
+  }
+  // Only a lock with the request's range can be adopted.
+  bool visit_locks(Mode mode, const LockStore::Visitor& visit) {
+    return store_.visit_range(request_.name, range_, mode, [&](PoolIndex lock) {
       ++tables_.visited_count;
       return visit(lock);
     });
@@ -71,7 +78,8 @@ class ClaimSelector {
       return store_.visit_group(group, [&](PoolIndex lock) {
         ++tables_.visited_count;
         const StoredLock stored = store_.get_lock(lock);
-        return stored.state.mode != mode || stored.name != request_.name || visit(lock);
+        return stored.state.mode != mode || stored.name != request_.name ||
+               stored.range != range_ || visit(lock);
       });
     }));
   }
@@ -226,7 +234,7 @@ class ClaimSelector {
     std::vector<PoolIndex> conflicting_locks;
     std::size_t conflicting_count = 0;  // Of those without a holder.
     visit_modes(get_conflict_mask(request_.mode), [&](Mode mode) {
-      visit_locks(mode, [&](PoolIndex lock) {
+      visit_overlapping_locks(mode, [&](PoolIndex lock) {
         outcome = outcome == KeeperOutcome::ok ? check_conflicting_lock(lock) : outcome;
         conflicting_locks.push_back(lock);
         conflicting_count += custody_.is_held(store_.get_lock(lock).state) ? 0 : 1;
@@ -256,6 +264,7 @@ class ClaimSelector {
   CustodyTable& custody_ = tables_.custody;
   const MemberId sender_;
   const ClaimRequest& request_;
+  const RangeView range_ = request_.range.value.get_view();
   PoolIndex selected_lock_ = 0;
   bool is_beside_orphans_ = false;
 };

@@ -58,7 +58,8 @@ LockDetails CustodyTable::describe_lock(PoolIndex lock) const {
           .held_mode = stored.state.mode,
           .is_persistent = true,
           .is_orphan = !is_held(stored.state),
-          .is_retained = get_custody(lock) == Custody::retained};
+          .is_retained = get_custody(lock) == Custody::retained,
+          .range = decode_range(stored.range)};
 }
 
 void CustodyTable::erase_departed_claims() {

@@ -159,8 +159,10 @@ void GuardPlacer::send_request(Placement placement) {
     const StoredLock stored = store_.get_lock(lock);
     store_.get_annotation(lock).flags |=
         kHasPendingGuard | (custody_.is_held_by_departure(stored.state) ? kIsOrphanedHere : 0);
-    const PoolIndex guard = requester_.create_unsent_adoption(
-        {.name = stored.name, .mode = stored.state.mode, .options = {.persistent = true}});
+    const PoolIndex guard = requester_.create_unsent_adoption({.name = stored.name,
+                                                               .mode = stored.state.mode,
+                                                               .options = {.persistent = true},
+                                                               .range = stored.range});
     table_.get_request(guard).purpose = RequestPurpose::guard;
     MasterLink& link = requester_.get_link();
     link.get_publisher().record_guard(guard, placement.id, placement.replaced);

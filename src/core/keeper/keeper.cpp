@@ -49,7 +49,7 @@ bool reserve_log_space(LockStore& store, const LockChangeRequest& request) {
   }
   std::size_t text_size = request.group->label.size() + request.group->global_id.size();
   for (const LockChange& change : request.changes) {
-    text_size += change.name.size();
+    text_size += change.name.size() + get_stored_size(change.range.value.get_view());
   }
   return store.reserve_space(request.changes.size(), 1, text_size);
 }

@@ -86,7 +86,7 @@ class ChangeApplier {
       const PoolIndex lock = store_.find_lock(change.id);
       if (lock == 0 && request_.group) {
         ++new_lock_count;
-        text_size += change.name.size();
+        text_size += change.name.size() + get_stored_size(change.range.value.get_view());
       } else if (find_held_lock(change.id) == 0) {
         return KeeperOutcome::log_full;  // The request that should have created it was refused.
       } else if (is_prepare() && !store_.get_group(store_.get_lock(lock).group).global_id.empty()) {
@@ -149,8 +149,11 @@ class ChangeApplier {
     } else if (lock != 0) {
       change_held_lock(lock, change);
     } else if (change.type == LockChangeType::raise) {
-      store_.create_lock(
-          {change.id, change.name, group_, {.holder = sender_, .mode = change.mode}});
+      store_.create_lock({change.id,
+                          change.name,
+                          group_,
+                          {.holder = sender_, .mode = change.mode},
+                          change.range.value.get_view()});
     }
   }
 

@@ -31,7 +31,8 @@ void Master::describe_resource(PoolIndex resource, std::vector<TransferredLock>&
                      .notified_modes = record.notified_modes,
                      .is_revocable = record.is_revocable,
                      .is_delegation = record.is_delegation,
-                     .is_persistent = record.is_persistent});
+                     .is_persistent = record.is_persistent,
+                     .range = {queues_.get_range(lock)}});
     if (record.request != 0) {
       locks.back().request = queues_.get_requests()[record.request].request;
       locks.back().sequence = queues_.get_requests()[record.request].sequence;
@@ -65,7 +66,8 @@ PoolIndex Master::install_holders(std::span<const TransferredLock> locks,
   const PoolIndex resource = resources_.create(name);
   for (const TransferredLock& transferred : locks) {
     const auto [owner, id] = transferred.reference;
-    const PoolIndex lock = create_lock(resource, owner, id, transferred.is_persistent);
+    const PoolIndex lock =
+        create_lock(resource, owner, id, transferred.is_persistent, transferred.range.value);
     if (transferred.held_mode) {
       queues_.force_held_mode(resources_[resource].queues, lock, *transferred.held_mode,
                               transferred.is_revocable);

@@ -31,7 +31,9 @@ void WitnessRecordSet::apply_record(const WitnessRecordMessage& message) {
     });
   }
   if (!message.witness_record.is_empty()) {
-    Record& record = records_[index != 0 ? index : insert_record(name, head, key)];
+    index = index != 0 ? index : insert_record(name, head, key);
+    ranges_.set_range(index, message.range.value);
+    Record& record = records_[index];
     record.witness_record = message.witness_record;
     record.generation = get_generation(record.shard);
   } else if (index != 0) {
@@ -70,6 +72,7 @@ void WitnessRecordSet::erase_record(const HashedName& name, PoolIndex head, Pool
   records_[links.previous].links.next = links.next;
   records_[links.next].links.previous = links.previous;
   names_.clear(records_[index].name);
+  ranges_.set_range(index, {});
   records_.free(index);
 }
 
@@ -92,12 +95,12 @@ bool WitnessRecordSet::erase_obsolete_records(std::uint32_t slot_count) {
   return cursor.has_value();
 }
 
-WitnessRecordSet::Bound WitnessRecordSet::get_bound(const HashedName& name) const {
+WitnessRecordSet::Bound WitnessRecordSet::get_bound(const HashedName& name, RangeView range) const {
   Bound bound;
   const PoolIndex head = find_head(name);
   for (PoolIndex index = head; index != 0;) {
     const Record& record = records_[index];
-    if (!is_obsolete(record)) {
+    if (!is_obsolete(record) && (range.is_whole() || ranges_.get_range(index).overlaps(range))) {
       bound.is_assigned |= record.witness_record.is_assignment;
       bound.has_retained_lock |=
           is_retained(record.witness_record.mode, record.witness_record.is_persistent);
@@ -109,11 +112,12 @@ WitnessRecordSet::Bound WitnessRecordSet::get_bound(const HashedName& name) cons
   return bound;
 }
 
-std::vector<WitnessRecord> WitnessRecordSet::take_records(const HashedName& name) {
-  std::vector<WitnessRecord> witness_records;
+std::vector<WitnessRecordSet::TakenRecord> WitnessRecordSet::take_records(const HashedName& name) {
+  std::vector<TakenRecord> witness_records;
   while (const PoolIndex head = find_head(name)) {
     if (!is_obsolete(records_[head])) {
-      witness_records.push_back(records_[head].witness_record);
+      witness_records.push_back(
+          {records_[head].witness_record, EncodedRange(ranges_.get_range(head))});
     }
     erase_record(name, head, head);
   }
@@ -133,6 +137,7 @@ bool WitnessRecordSet::drain_names(std::uint32_t slot_count,
 void WitnessRecordSet::trim_memory(TrimBudget& budget) {
   records_.trim_memory(budget);
   names_.trim_memory(budget);
+  ranges_.trim_memory(budget);
   heads_.trim_memory(budget);
   followers_.trim_memory(budget);
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/index_list.hpp"
-#include "base/name_store.hpp"
+#include "base/range_store.hpp"
 #include "base/segmented_index.hpp"
 #include "directory/shard_map.hpp"
 #include "protocol/takeover_messages.hpp"
@@ -25,6 +25,11 @@ class WitnessRecordSet {
     bool has_retained_lock = false;  // An assignment counts as one.
   };
 
+  struct TakenRecord {
+    WitnessRecord witness_record;
+    EncodedRange range;
+  };
+
   explicit WitnessRecordSet(MemberId owner, bool is_exact = false)
       : owner_(owner), is_exact_(is_exact) {}
 
@@ -42,9 +47,10 @@ class WitnessRecordSet {
   bool erase_obsolete_records(std::uint32_t slot_count);
 
   void prefetch_slot(std::uint64_t name_hash) const { heads_.prefetch_slot(name_hash); }
-  Bound get_bound(const HashedName& name) const;
+  // Only the records that overlap `range` count.
+  Bound get_bound(const HashedName& name, RangeView range = {}) const;
   // Erases the records of `name`, and returns them.
-  std::vector<WitnessRecord> take_records(const HashedName& name);
+  std::vector<TakenRecord> take_records(const HashedName& name);
   // Calls visit(name) for the records in the next `slot_count` slots. `visit` must take that name's
   // records. Returns false once the set is empty. No record may be applied after the first call.
   bool drain_names(std::uint32_t slot_count, const std::function<void(const HashedName&)>& visit);
@@ -84,6 +90,7 @@ class WitnessRecordSet {
   bool is_exact_;
   Pool<Record> records_;
   NameStore names_;
+  RangeStore ranges_;
   SegmentedIndex heads_;                    // By name hash.
   SegmentedIndex followers_;                // By get_follower_hash().
   std::vector<std::uint32_t> generations_;  // By shard. Empty until the first reset.

@@ -36,6 +36,12 @@ struct PutLockOperation {
   EncodedLockState state;
   std::string_view name;
 };
+// The same for a range lock, which only protocol 8 has.
+struct PutRangeLockOperation {
+  static constexpr std::uint8_t kCode = 9;
+  PutLockOperation lock;
+  RangeView range;
+};
 // The next three ignore an unknown lock, which has ended before the checkpoint reached it.
 struct SetStateOperation {
   static constexpr std::uint8_t kCode = 5;
@@ -112,8 +118,8 @@ bool is_valid_lock(StoredId id, std::string_view name) {
 }  // namespace
 
 void LockStore::RecordEncoder::add_operation(const auto& operation) {
-  // The largest is a group with two texts.
-  std::array<char, kStoredGroupSize + kMaxLabelSize + kMaxQualifiedNameSize> buffer;
+  // The largest is a lock with a name and a range.
+  std::array<char, kStoredLockSize + kMaxQualifiedNameSize + 2 + kMaxEncodedRangeSize> buffer;
   buffer[0] = static_cast<char>(operation.kCode);
   std::size_t size = 1;
   encode_value(operation, [&](const void* bytes, std::size_t piece_size) {
@@ -131,7 +137,9 @@ void LockStore::RecordEncoder::select_group(StoredId group) {
 
 void LockStore::RecordEncoder::add_lock(const StoredLock& lock, StoredId group) {
   select_group(group);
-  add_operation(PutLockOperation{lock.id, encode_state(lock.state), lock.name});
+  const PutLockOperation operation{lock.id, encode_state(lock.state), lock.name};
+  lock.range.is_whole() ? add_operation(operation)
+                        : add_operation(PutRangeLockOperation{operation, lock.range});
 }
 
 void LockStore::RecordEncoder::clear() {
@@ -316,7 +324,7 @@ void LockStore::replay_record(std::string_view record) {
     return find_or_insert_group(*selected_group);
   };
   for (Decoder decoder(record); !decoder.is_exhausted();) {
-    switch (read_operation<std::uint8_t>(decoder)) {
+    switch (const auto code = read_operation<std::uint8_t>(decoder)) {
       case PutGroupOperation::kCode: {
         const StoredGroup group = read_operation<PutGroupOperation>(decoder).group;
         if (!is_valid_group(group)) {
@@ -335,8 +343,11 @@ void LockStore::replay_record(std::string_view record) {
       case SelectGroupOperation::kCode:
         selected_group = read_operation<SelectGroupOperation>(decoder).group;
         break;
-      case PutLockOperation::kCode: {
+      case PutLockOperation::kCode:
+      case PutRangeLockOperation::kCode: {
         const auto [id, state, name] = read_operation<PutLockOperation>(decoder);
+        const RangeView range =
+            code == PutLockOperation::kCode ? RangeView() : read_operation<RangeView>(decoder);
         if (!is_valid_lock(id, name)) {
           throw ProtocolError("the ID or the name of a lock is out of range");
         }
@@ -344,7 +355,7 @@ void LockStore::replay_record(std::string_view record) {
         if (const PoolIndex lock = find_lock(id); lock != 0) {
           remove_lock(lock);
         }
-        insert_lock({id, name, get_selected_group(), decode_state(state)});
+        insert_lock({id, name, get_selected_group(), decode_state(state), range});
         break;
       }
       case SetStateOperation::kCode: {

@@ -22,6 +22,10 @@ std::uint64_t hash_stored_transaction(TransactionId id) {
   return hash_integers(id.origin, id.sequence);
 }
 
+std::uint64_t hash_name_and_range(std::string_view name, RangeView range) {
+  return HashedName(name).hash + HashedName(range.get_bytes()).hash;
+}
+
 std::uint64_t hash_name_and_mode(std::string_view name, Mode mode) {
   return HashedName(name).hash + static_cast<std::uint64_t>(mode) * 0x9e3779b97f4a7c15;
 }
@@ -52,7 +56,8 @@ StoredLock StoredLockTable::get_lock(PoolIndex lock) const {
           record.group,
           {record.holder, record.predecessor, static_cast<Mode>(record.mode), record.is_orphan != 0,
            record.is_unconfirmed != 0, record.overlapping_member,
-           static_cast<ReleaseEffect>(record.release_effect)}};
+           static_cast<ReleaseEffect>(record.release_effect)},
+          ranges_.get_range(lock)};
 }
 
 StoredGroup StoredLockTable::get_group(PoolIndex group) const {
@@ -63,6 +68,16 @@ StoredGroup StoredLockTable::get_group(PoolIndex group) const {
 bool StoredLockTable::visit_name(std::string_view name, Mode mode, const Visitor& visit) const {
   return locks_by_name_.visit_list(find_name_front(hash_name_and_mode(name, mode), name, mode),
                                    visit);
+}
+
+bool StoredLockTable::visit_range(std::string_view name, RangeView range, Mode mode,
+                                  const Visitor& visit) const {
+  const auto ends_visit = [&](PoolIndex lock) {
+    return static_cast<Mode>(locks_[lock].mode) == mode && ranges_.get_range(lock) == range &&
+           locks_[lock].name.get_view() == name && !visit(lock);
+  };
+  return range.is_whole() ? visit_name(name, mode, std::not_fn(ends_visit))
+                          : range_locks_.find(hash_name_and_range(name, range), ends_visit) == 0;
 }
 
 bool StoredLockTable::visit_group(PoolIndex group, const Visitor& visit) const {
@@ -107,6 +122,8 @@ void StoredLockTable::trim_memory(TrimBudget& budget) {
   groups_by_id_.trim_memory(budget);
   groups_by_global_id_.trim_memory(budget);
   locks_by_name_.trim_memory(budget);
+  ranges_.trim_memory(budget);
+  range_locks_.trim_memory(budget);
   groups_by_transaction_.trim_memory(budget);
 }
 
@@ -169,6 +186,11 @@ PoolIndex StoredLockTable::insert_lock(const StoredLock& lock) {
   record.number = lock.id.number;
   record.origin = lock.id.origin;
   assign_text(record.name, lock.name);
+  if (!lock.range.is_whole()) {
+    ranges_.set_range(index, lock.range);
+    range_locks_.insert(hash_name_and_range(lock.name, lock.range), index);
+    text_size_ += get_stored_size(lock.range);
+  }
   store_state(index, lock.state);
   locks_by_id_.insert(hash_stored_id(lock.id), index);
   link_name(index, false);
@@ -196,6 +218,11 @@ void StoredLockTable::remove_lock(PoolIndex lock) {
   unlink_group(lock);
   unlink_name(lock);
   locks_by_id_.erase(hash_stored_id({record.origin, record.number}), lock);
+  if (const RangeView range = ranges_.get_range(lock); !range.is_whole()) {
+    text_size_ -= get_stored_size(range);
+    range_locks_.erase(hash_name_and_range(record.name.get_view(), range), lock);
+    ranges_.set_range(lock, {});
+  }
   assign_text(record.name, {});
   locks_.free(lock);
 }

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "base/name_store.hpp"
+#include "base/range_store.hpp"
 #include "persistent/keyed_lists.hpp"
 #include "protocol/stored_id.hpp"
 
@@ -41,7 +41,13 @@ struct StoredLock {
   std::string_view name;
   PoolIndex group = 0;
   StoredLockState state;
+  RangeView range;
 };
+
+// The most bytes that `range` adds to the log's record of a lock.
+inline std::size_t get_stored_size(RangeView range) {
+  return range.is_whole() ? 0 : 2 + range.get_bytes().size();
+}
 
 // The queries of LockStore, which makes every change. The index of a lock or a group is stable, and
 // a view is valid until its lock or group changes. Visitors must not change the table, except
@@ -69,8 +75,9 @@ class StoredLockTable {
   std::uint32_t get_group_count() const { return groups_.get_size(); }
   Annotation& get_annotation(PoolIndex lock) { return locks_[lock].annotation; }
 
-  // These three return false if `visit` has. Their cost depends only on what they visit.
+  // These four return false if `visit` has. Their cost depends only on what they visit.
   bool visit_name(std::string_view name, Mode mode, const Visitor& visit) const;
+  bool visit_range(std::string_view name, RangeView range, Mode mode, const Visitor& visit) const;
   bool visit_group(PoolIndex group, const Visitor& visit) const;
   // Visits groups, not locks.
   bool visit_transaction(TransactionId transaction, const Visitor& visit) const;
@@ -101,7 +108,7 @@ class StoredLockTable {
   bool has_empty_or_undefined_group() const {
     return empty_group_count_ != 0 || undefined_group_count_ != 0;
   }
-  // Of all names, labels and global IDs.
+  // Of all names, ranges, labels and global IDs.
   std::uint64_t get_text_size() const { return text_size_; }
 
  private:
@@ -146,7 +153,9 @@ class StoredLockTable {
   Pool<LockRecord> locks_;
   Pool<GroupRecord> groups_;
   NameStore texts_;
+  RangeStore ranges_;
   SegmentedIndex locks_by_id_;
+  SegmentedIndex range_locks_;  // By name and range.
   SegmentedIndex groups_by_id_;
   SegmentedIndex groups_by_global_id_;
   KeyedLists<LockRecord> locks_by_name_{locks_};

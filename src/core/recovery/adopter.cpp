@@ -55,7 +55,8 @@ void Adopter::send_claim(LockId id) {
                        .name = std::string(table_[lock].name.get_view()),
                        .mode = table_.get_request(lock).request.mode,
                        .transaction = transactions.get_transaction_id(lock),
-                       .is_by_handler = is_by_handler(lock)};
+                       .is_by_handler = is_by_handler(lock),
+                       .range = {EncodedRange(table_.get_range(lock))}};
   if (const PoolIndex transaction = table_[lock].transaction; transaction != 0) {
     request.handle = transactions.get_handle(transaction);
     request.global_id = transactions[transaction].global_id;
@@ -108,7 +109,8 @@ bool Adopter::is_blocked_by_local_lock(PoolIndex lock) {
   bool is_blocked = false;
   table_.visit_named_locks(name.hash, [&](PoolIndex holder) {
     if (table_.find_lock(table_.get_lock_id(holder)) != 0 && !publisher_.is_orphan(holder) &&
-        table_[holder].name.get_view() == name.bytes) {
+        table_[holder].name.get_view() == name.bytes &&
+        table_.get_range(holder).overlaps(table_.get_range(lock))) {
       is_blocked |= !are_compatible(table_.find_application_mode(holder).value_or(Mode::NL), mode);
     }
   });

@@ -83,7 +83,8 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
                       .owner = get_incarnation(lock.owner),
                       .held_mode = lock.held_mode,
                       .is_persistent = lock.is_persistent,
-                      .is_retained = true}});
+                      .is_retained = true,
+                      .range = decode_range(queues.get_range(index))}});
       }
     });
   } else if (!serving_.directory.is_local(name)) {
@@ -142,7 +143,8 @@ ReportedLock LockQueryService::describe_own_lock(PoolIndex lock) const {
            .held_mode = description.held_mode,
            .requested_mode = description.requested_mode,
            .is_persistent = requester_.get_table()[lock].is_persistent,
-           .is_orphan = description.is_orphan},
+           .is_orphan = description.is_orphan,
+           .range = decode_range(description.range)},
           description.sequence};
 }
 

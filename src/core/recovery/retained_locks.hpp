@@ -31,8 +31,8 @@ class RetainedLocks {
   bool has_background_work() const { return cursor_ && reports_.have_serving_members_reported(); }
   void run_background_slice();
 
-  // Whether a departed owner may still use a lock that conflicts with `mode`.
-  bool has_unexpired_holder(const Resource& resource, Mode mode) const;
+  // Whether a departed owner may still use a lock that conflicts with the request.
+  bool has_unexpired_holder(const Resource& resource, const AcquireMessage& message) const;
   // If not, an adoption is an ordinary request.
   bool has_adoptable_lock(const Resource& resource, const AcquireMessage& message) const;
   // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`,

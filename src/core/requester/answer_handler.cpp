@@ -100,6 +100,10 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
   request.sequence = message.sequence;
   request.first_waiter_sequence = message.first_waiter_sequence;
   highest_sequence_ = std::max(highest_sequence_, message.sequence);
+  // Each conversion may repeat the answer for a range, which must not restart the age of its wait.
+  if (request.get_state() == RequestState::queued && !table_.get_range(lock).is_whole()) {
+    return table_.record_new_edge();
+  }
   table_.set_request_state(lock, RequestState::queued);
 }
 

@@ -5,8 +5,8 @@ namespace {
 
 // Bounds the keeper's queue, and so the delay that one member's burst causes for the others.
 constexpr std::size_t kMaxUnansweredSize = 256 * 1024;
-// With the longest names, a message stays below kMaxPayloadSize.
-constexpr std::size_t kMaxChangesPerMessage = 512;
+// With the longest names and ranges, a message stays below kMaxPayloadSize.
+constexpr std::size_t kMaxChangesPerMessage = 448;
 
 }  // namespace
 

@@ -22,12 +22,13 @@ bool is_application_write_lock(const LockRecord& record) {
 
 }  // namespace
 
-LockIndex LockTable::create_lock(std::string_view name) {
+LockIndex LockTable::create_lock(std::string_view name, RangeView range) {
   const LockIndex lock = locks_.resolve_index(locks_.allocate());
   LockRecord& record = locks_[lock];
   record.generation = ++last_generation_ & kMaxGeneration;
   record.inline_token = 0;
   names_.assign(record.name, name);
+  ranges_.set_range(lock, range);
   name_index_.add_lock(lock);
   return lock;
 }
@@ -139,6 +140,7 @@ void LockTable::destroy_lock(LockIndex lock) {
   }
   name_index_.remove_lock(lock);
   names_.clear(record.name);
+  ranges_.set_range(lock, {});
   locks_.free(lock);
 }
 
@@ -361,6 +363,7 @@ LockDescription LockTable::describe_lock(PoolIndex lock) const {
     description.has_undelivered_grant = has_final_grant(lock);
     description.wait_age = context_.now - request.start_time;
   }
+  description.range = get_range(lock);
   return description;
 }
 
@@ -380,6 +383,7 @@ void LockTable::trim_memory(TrimBudget& budget) {
   name_index_.trim_memory(budget);
   wait_index_.trim_memory(budget);
   names_.trim_memory(budget);
+  ranges_.trim_memory(budget);
   values_.trim_memory(budget);
 }
 

@@ -1,6 +1,7 @@
 // This node's locks and requests. Sends no message and emits no event.
 #pragma once
 
+#include "base/range_store.hpp"
 #include "base/sparse_array.hpp"
 #include "protocol/lockspace_usage.hpp"
 #include "requester/lock_name_index.hpp"
@@ -20,11 +21,11 @@ class LockTable {
  public:
   LockTable(const NodeContext& context, const RequesterSeeds& seeds)
       : context_(context),
-        transactions_(context, locks_, seeds),
+        transactions_(context, locks_, ranges_, seeds),
         last_generation_(seeds.generation) {}
 
   // Returns a lock that the node owns.
-  LockIndex create_lock(std::string_view name);
+  LockIndex create_lock(std::string_view name, RangeView range = {});
   // Gives a lock of the node to the application, with `request` pending.
   void assign_lock(LockIndex lock, const LockRequest& request, PoolIndex transaction);
   // `transaction` may be 0.
@@ -53,6 +54,8 @@ class LockTable {
   RequestRecord& begin_request(LockIndex lock, Mode mode, const RequestOptions& options,
                                EventTarget target);
   void set_request_state(LockIndex lock, RequestState state);
+  // A queued request has learned that it waits for more.
+  void record_new_edge() { wait_index_.record_edge_change(); }
   // The lock's undelivered grant blocks requests for `blocked_modes`.
   void defer_notices(PoolIndex lock, ModeMask blocked_modes);
   // With `is_granted`, the lock then holds the requested mode.
@@ -102,6 +105,7 @@ class LockTable {
   }
 
   const LockRecord& operator[](LockIndex lock) const { return locks_[lock]; }
+  RangeView get_range(PoolIndex lock) const { return ranges_.get_range(lock); }
   // Returns an empty one for a lock that has none.
   const LockExtension& get_extension(LockIndex lock) const {
     static constexpr LockExtension kEmptyExtension;
@@ -246,6 +250,7 @@ class LockTable {
   Pool<LockExtension> extensions_;
   Pool<RequestRecord> requests_;
   NameStore names_;
+  RangeStore ranges_;
   LockNameIndex name_index_{locks_};
   ValueStore values_;
   boost::intrusive::multiset<RequestRecord> timeouts_;

@@ -21,8 +21,11 @@ LockChange PersistentLockPublisher::raise_mode(PoolIndex lock) {
   const Publication publication{previous.role == PublicationRole::none ? issue_id() : previous.id,
                                 get_granted_mode(lock), PublicationRole::holder};
   publications_.set_publication(lock, publication);
-  return {LockChangeType::raise, publication.id, publication.mode,
-          std::string(table_[lock].name.get_view())};
+  return {.type = LockChangeType::raise,
+          .id = publication.id,
+          .mode = publication.mode,
+          .name = std::string(table_[lock].name.get_view()),
+          .range = {EncodedRange(table_.get_range(lock))}};
 }
 
 // An attachment can end at any time without a message, so an attached lock has its own group.

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/key_range.hpp"
 #include "base/time.hpp"
 #include "deadlock/thrashing_messages.hpp"
 #include "protocol/engine_event.hpp"
@@ -24,6 +25,7 @@ struct LockRequest {
   EventTarget target;         // Receives queued, granted and failed.
   EventTarget notice_target;  // Receives blocking, for as long as the lock exists.
   bool is_adoption = false;   // See CompletionQueue::adopt_lock().
+  RangeView range;
 };
 
 struct TransactionRequest {
@@ -62,6 +64,7 @@ struct LockDescription {
   bool has_undelivered_grant = false;
   bool is_orphan = false;
   std::optional<TransactionId> original_transaction;  // That of a persistent lock as an orphan.
+  RangeView range;
 };
 
 }  // namespace interlock

@@ -1,6 +1,7 @@
 #include "requester/requester.hpp"
 
 #include "base/status_macros.hpp"
+#include "protocol/feature_gate.hpp"
 #include "requester/errors.hpp"
 
 namespace interlock {
@@ -9,6 +10,16 @@ namespace {
 // The master must then confirm the request.
 bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
   return options.persistent && !record.is_persistent;
+}
+
+Status validate_range(RangeView range, std::uint32_t protocol_version) {
+  return range.is_valid()
+             ? require_protocol_version(protocol_version, kRangeProtocolVersion, "range locks")
+             : make_argument_error("the key range is malformed, empty or reversed");
+}
+
+Status make_range_value_error(LockId lock) {
+  return make_lock_error(lock, "is a range lock, which has no value block");
 }
 
 }  // namespace
@@ -22,6 +33,12 @@ Status Requester::validate_request(const LockRequest& request) const {
       !status.is_ok()) {
     return status;
   }
+  if (!request.range.is_whole()) [[unlikely]] {
+    if (Status status = validate_range(request.range, context_.view.protocol_version);
+        !status.is_ok()) {
+      return status;
+    }
+  }
   return validate_mode_and_options(request.mode, request.options);
 }
 
@@ -33,11 +50,12 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
       quotas_.check_new_lock(context_.view.lockspaces.get_lockspace(request.name)));
   const HashedName name(request.name);
   const PoolIndex reservation = request.is_adoption || request.options.persistent ||
+                                        !request.range.is_whole() ||
                                         unsent_requests_.may_conflict(name.hash, request.mode)
                                     ? 0
                                     : grants_.claim_reservation(name, request.mode);
   const LockIndex lock = reservation != 0 ? table_.get_locks().resolve_index(reservation)
-                                          : table_.create_lock(request.name);
+                                          : table_.create_lock(request.name, request.range);
   table_.assign_lock(lock, request,
                      table_.get_transactions().find_transaction(request.transaction));
   if (request.is_adoption) {
@@ -57,7 +75,7 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
 
 PoolIndex Requester::create_unsent_adoption(LockRequest request) {
   request.options.no_wait = true;
-  const PoolIndex lock = table_.create_lock(request.name);
+  const PoolIndex lock = table_.create_lock(request.name, request.range);
   table_.assign_lock(lock, request,
                      table_.get_transactions().find_transaction(request.transaction));
   table_.get_request(lock).request.flags |= kAdoption;
@@ -84,10 +102,11 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
   const bool has_predecessor = unsent_requests_.may_conflict(name.hash, request.mode) &&
                                record.get_state() == RequestState::created &&
                                !request.has_flag(kAdoption);
-  const PoolIndex delegation =
-      is_reserved || has_predecessor || request.has_flag(kAdoption | kPersistent)
-          ? 0
-          : grants_.find_usable_delegation(name, request.mode);
+  const PoolIndex delegation = is_reserved || has_predecessor ||
+                                       request.has_flag(kAdoption | kPersistent) ||
+                                       !table_.get_range(lock).is_whole()
+                                   ? 0
+                                   : grants_.find_usable_delegation(name, request.mode);
   if (!is_reserved && delegation == 0) {
     const NodeId node = routes_.find_route(name);
     const LockspaceId lockspace = table_.get_lockspace(lock);
@@ -238,14 +257,15 @@ RequestFlags Requester::predict_upgrade(Mode mode) {
   return is_expected ? kUpgradeExpected : 0;
 }
 
-Result<LockId> Requester::find_strongest_lock(TransactionHandle handle, std::string_view name) {
+Result<LockId> Requester::find_strongest_lock(TransactionHandle handle, std::string_view name,
+                                              RangeView range) {
   const PoolIndex transaction = table_.get_transactions().find_transaction(handle);
   if (transaction == 0) {
     return make_unknown_transaction_error();
   }
   PoolIndex lock = 0;
   do {
-    lock = table_.get_transactions().find_strongest_lock(transaction, name);
+    lock = table_.get_transactions().find_strongest_lock(transaction, name, range);
   } while (lock != 0 && completer_.finish_cancellation(lock));
   return lock != 0 ? table_.get_lock_id(lock) : LockId::none;
 }
@@ -257,7 +277,8 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   if (request.options.adopt_orphan) {
     return make_adoption_error();
   }
-  const Result<LockId> strongest = find_strongest_lock(request.transaction, request.name);
+  const Result<LockId> strongest =
+      find_strongest_lock(request.transaction, request.name, request.range);
   if (!strongest.is_ok()) {
     return strongest.get_status();
   }
@@ -516,6 +537,9 @@ Result<ValueBlock> Requester::get_value(LockId id) const {
   if (lock == 0 || !table_[lock].held_mode) {
     return lock == 0 ? make_unknown_lock_error(id) : make_lock_error(id, "has not been granted");
   }
+  if (!table_.get_range(lock).is_whole()) {
+    return make_range_value_error(id);
+  }
   return make_value_block(table_.get_latest_value(lock));
 }
 
@@ -523,6 +547,9 @@ Status Requester::set_value(LockId id, std::string_view bytes) {
   const PoolIndex lock = table_.find_lock(id);
   if (lock == 0) {
     return make_unknown_lock_error(id);
+  }
+  if (!table_.get_range(lock).is_whole()) {
+    return make_range_value_error(id);
   }
   if (!can_write_value(table_[lock].held_mode.value_or(Mode::NL))) {
     return make_lock_error(id, "must hold PW or EX to write the value block");

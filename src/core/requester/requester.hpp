@@ -38,7 +38,8 @@ class Requester {
   Result<FencingToken> get_fencing_token(LockId id) const;
   Status prefetch_lock(std::string_view name_bytes, Mode mode);
   Status prefetch_release(LockId id);
-  Result<LockId> find_strongest_lock(TransactionHandle handle, std::string_view name);
+  Result<LockId> find_strongest_lock(TransactionHandle handle, std::string_view name,
+                                     RangeView range);
   Status end_acknowledgement(LockId id);
   Status remove_persistence(LockId id);
   Status set_deferred_down_conversion(LockId id, bool has_deferred_down_conversion);

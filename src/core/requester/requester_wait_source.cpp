@@ -124,7 +124,8 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .sequence = table_.has_final_grant(lock) ? kGrantedSequence : request.sequence,
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
-                    .is_leaf = index_.get_leaf_waits().contains(record.request)};
+                    .is_leaf = index_.get_leaf_waits().contains(record.request),
+                    .range = table_.get_range(lock)};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
@@ -154,8 +155,11 @@ std::optional<HoldRecord> RequesterWaitSource::find_hold(LockId id) const {
       !is_at_least(table_.get_request(lock).request.mode, *held_mode)) {
     held_mode = Mode::CR;
   }
-  return HoldRecord{
-      {id, table_[lock].version}, summarize_part(lock), table_[lock].name.get_view(), *held_mode};
+  return HoldRecord{{id, table_[lock].version},
+                    summarize_part(lock),
+                    table_[lock].name.get_view(),
+                    *held_mode,
+                    table_.get_range(lock)};
 }
 
 std::optional<HoldRecord> RequesterWaitSource::find_hold_since(LockVersion lock) const {

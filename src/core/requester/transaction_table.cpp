@@ -7,8 +7,9 @@ namespace {
 constexpr std::uint32_t kMaxUnindexedLockCount = 32;
 constexpr std::uint64_t kNonTransactionalLockOrigin = std::uint64_t{1} << 32;
 
-std::uint64_t compute_index_hash(PoolIndex transaction, std::string_view name) {
-  return HashedName(name).hash + transaction * 0x9e3779b97f4a7c15U;
+std::uint64_t compute_index_hash(PoolIndex transaction, std::string_view name, RangeView range) {
+  return HashedName(name).hash + (range.is_whole() ? 0 : HashedName(range.get_bytes()).hash) +
+         transaction * 0x9e3779b97f4a7c15U;
 }
 
 }  // namespace
@@ -35,19 +36,19 @@ PoolIndex TransactionTable::find_transaction(TransactionHandle handle) const {
   return index != 0 && !records_[index].is_ended ? index : 0;
 }
 
-PoolIndex TransactionTable::find_strongest_lock(PoolIndex transaction,
-                                                std::string_view name) const {
+PoolIndex TransactionTable::find_strongest_lock(PoolIndex transaction, std::string_view name,
+                                                RangeView range) const {
   PoolIndex strongest = 0;
   const auto compare_lock = [&](PoolIndex lock) {
     if (locks_[lock].transaction == transaction && !locks_[lock].is_attached &&
-        locks_[lock].name.get_view() == name &&
+        locks_[lock].name.get_view() == name && ranges_.get_range(lock) == range &&
         (strongest == 0 || locks_[lock].held_mode > locks_[strongest].held_mode)) {
       strongest = lock;
     }
     return false;  // Continues the search of the index.
   };
   if (records_[transaction].is_indexed) {
-    name_index_.find(compute_index_hash(transaction, name), compare_lock);
+    name_index_.find(compute_index_hash(transaction, name, range), compare_lock);
   } else {
     records_[transaction].active_locks.visit_all(locks_, compare_lock);
     records_[transaction].granted_locks.visit_all(locks_, compare_lock);
@@ -69,7 +70,7 @@ std::vector<PoolIndex> TransactionTable::list_active_locks(PoolIndex transaction
 void TransactionTable::prefetch_slot(TransactionHandle handle, std::string_view name) const {
   if (const PoolIndex transaction = find_transaction(handle);
       transaction != 0 && records_[transaction].is_indexed) {
-    name_index_.prefetch_slot(compute_index_hash(transaction, name));
+    name_index_.prefetch_slot(compute_index_hash(transaction, name, {}));
   }
 }
 
@@ -93,9 +94,12 @@ IndexList<LockRecord>& TransactionTable::get_list(const LockRecord& record) {
                                                    : transaction.granted_locks;
 }
 
-bool TransactionTable::are_equal(const LockRecord& first, const LockRecord& second) {
+bool TransactionTable::are_equal(PoolIndex first_lock, PoolIndex second_lock) {
+  const LockRecord& first = locks_[first_lock];
+  const LockRecord& second = locks_[second_lock];
   return &get_list(first) == &get_list(second) && first.held_mode == second.held_mode &&
-         first.name.get_view() == second.name.get_view();
+         first.name.get_view() == second.name.get_view() &&
+         ranges_.get_range(first_lock) == ranges_.get_range(second_lock);
 }
 
 void TransactionTable::remove_lock(LockIndex lock) {
@@ -107,9 +111,10 @@ void TransactionTable::remove_lock(LockIndex lock) {
   --transaction.lock_count;
   transaction.request_count -= record.request != 0 ? 1 : 0;
   if (transaction.is_indexed) [[unlikely]] {
-    const std::uint64_t hash = compute_index_hash(record.transaction, record.name.get_view());
+    const std::uint64_t hash =
+        compute_index_hash(record.transaction, record.name.get_view(), ranges_.get_range(lock));
     const PoolIndex next = get_list(record).get_next(locks_, lock);
-    if (name_index_.erase(hash, lock) && next != 0 && are_equal(record, locks_[next])) {
+    if (name_index_.erase(hash, lock) && next != 0 && are_equal(lock, next)) {
       name_index_.insert(hash, next);
     }
   }
@@ -143,9 +148,10 @@ void TransactionTable::add_lock(LockIndex lock) {
 
 void TransactionTable::link_indexed_lock(PoolIndex lock) {
   const LockRecord& record = locks_[lock];
-  const std::uint64_t hash = compute_index_hash(record.transaction, record.name.get_view());
-  if (const PoolIndex equal_lock = name_index_.find(
-          hash, [&](PoolIndex other) { return are_equal(record, locks_[other]); })) {
+  const std::uint64_t hash =
+      compute_index_hash(record.transaction, record.name.get_view(), ranges_.get_range(lock));
+  if (const PoolIndex equal_lock =
+          name_index_.find(hash, [&](PoolIndex other) { return are_equal(lock, other); })) {
     IndexList<LockRecord>::insert_after(locks_, equal_lock, lock);
   } else {
     name_index_.insert(hash, lock);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/name.hpp"
+#include "base/range_store.hpp"
 #include "base/segmented_index.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/node_context.hpp"
@@ -13,13 +14,15 @@
 namespace interlock {
 
 // The locks of a large transaction enter a name index as they arrive, so no operation's cost
-// depends on the transaction's size. Equal locks, with the same name, held mode and list, are
-// adjacent in that list, and only the first is indexed.
+// depends on the transaction's size. Equal locks, with the same name, range, held mode and list,
+// are adjacent in that list, and only the first is indexed.
 class TransactionTable {
  public:
-  TransactionTable(const NodeContext& context, Pool<LockRecord>& locks, const RequesterSeeds& seeds)
+  TransactionTable(const NodeContext& context, Pool<LockRecord>& locks, const RangeStore& ranges,
+                   const RequesterSeeds& seeds)
       : context_(context),
         locks_(locks),
+        ranges_(ranges),
         last_sequence_(seeds.transaction_sequence),
         last_generation_(seeds.generation) {}
 
@@ -32,8 +35,9 @@ class TransactionTable {
   TransactionHandle get_handle(PoolIndex transaction) const {
     return make_record_id<TransactionHandle>(records_, transaction);
   }
-  // Returns the transaction's lock on `name` with the strongest held mode, or 0.
-  PoolIndex find_strongest_lock(PoolIndex transaction, std::string_view name) const;
+  // Returns the transaction's lock on exactly `range` of `name` with the strongest held mode, or 0.
+  PoolIndex find_strongest_lock(PoolIndex transaction, std::string_view name,
+                                RangeView range) const;
   // Returns the first `max_count` of its active_locks.
   std::vector<PoolIndex> list_active_locks(PoolIndex transaction, std::size_t max_count) const;
   // Starts to load the slot that a new lock on `name` takes in the index. Accepts any `handle`.
@@ -67,11 +71,12 @@ class TransactionTable {
   void add_lock(LockIndex lock);
 
   IndexList<LockRecord>& get_list(const LockRecord& record);
-  bool are_equal(const LockRecord& first, const LockRecord& second);
+  bool are_equal(PoolIndex first_lock, PoolIndex second_lock);
   void link_indexed_lock(PoolIndex lock);
 
   const NodeContext& context_;
   Pool<LockRecord>& locks_;
+  const RangeStore& ranges_;
   Pool<TransactionRecord> records_;
   SegmentedIndex name_index_;
   std::uint64_t last_sequence_;

@@ -36,6 +36,7 @@ class WaitIndex {
       update_blocking_lock(lock);
     }
   }
+  void record_edge_change() { ++edge_change_count_; }
   void remove_transaction(PoolIndex transaction);
   void trim_memory(TrimBudget& budget) { blocking_locks_.trim_memory(budget); }
 

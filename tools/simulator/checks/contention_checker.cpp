@@ -105,22 +105,37 @@ class ContentionChecker : public Checker {
     const std::vector<Claim>& claims = get_claims(lock);
     return std::any_of(claims.rbegin(), claims.rend(),
                        [&](const Claim& claim) {
-                         return claim.lock != &lock && are_in_conflict(claim.mode, mode) &&
+                         return claim.lock->overlaps(lock) && are_in_conflict(claim.mode, mode) &&
                                 !has_ended(claim, instant);
                        }) ||
-           lock.resource->may_have_had_orphan_against(mode, instant.step);
+           lock.resource->may_have_had_orphan_against(lock.range, mode, instant.step);
   }
 
-  // Only a conversion waits for a request with which it does not conflict.
+  // Only a conversion waits for a request with which it does not conflict. That is a conversion
+  // that overlaps it, and may itself wait for another.
   bool could_be_blocked(const Lock& lock, const Request& request) {
-    const std::vector<Claim>& claims = get_claims(lock);
-    const auto may_be_queued_ahead = [&](const Claim& claim) {
-      return claim.lock != &lock && claim.queue == RequestKind::conversion &&
-             request.kind == RequestKind::conversion && !has_ended(claim, request.submitted) &&
-             has_conflicting_claim(*claim.lock, claim.mode, request.submitted);
-    };
-    return has_conflicting_claim(lock, request.mode, request.submitted) ||
-           std::any_of(claims.rbegin(), claims.rend(), may_be_queued_ahead);
+    if (has_conflicting_claim(lock, request.mode, request.submitted)) {
+      return true;
+    }
+    if (request.kind != RequestKind::conversion) {
+      return false;
+    }
+    std::vector<const Lock*> converters{&lock};
+    for (std::size_t index = 0; index < converters.size(); ++index) {
+      for (const Claim& claim : get_claims(lock)) {
+        if (claim.lock == &lock || claim.queue != RequestKind::conversion ||
+            !claim.lock->overlaps(*converters[index]) || has_ended(claim, request.submitted)) {
+          continue;
+        }
+        if (has_conflicting_claim(*claim.lock, claim.mode, request.submitted)) {
+          return true;
+        }
+        if (std::ranges::count(converters, claim.lock) == 0) {
+          converters.push_back(claim.lock);
+        }
+      }
+    }
+    return false;
   }
 
   std::vector<std::vector<Claim>> claims_;  // By resource.

@@ -19,7 +19,7 @@ class ExclusionChecker : public Checker {
       }
     }
     for (const Lock* holder : lock.resource->locks) {
-      if (holder == &lock || !holder->blocks(request.mode)) {
+      if (!holder->overlaps(lock) || !holder->blocks(request.mode)) {
         continue;
       }
       if (const auto reason = find_reason_to_exclude(*holder, request)) {

@@ -1,5 +1,6 @@
 #include "simulator/checks/history.hpp"
 
+#include "base/key_range.hpp"
 #include "base/text.hpp"
 
 namespace interlock::simulator {
@@ -19,8 +20,9 @@ Request& get_pending_request(Lock& lock, std::string_view event_name) {
 }  // namespace
 
 std::string format_lock(const Lock& lock) {
-  return fmt::format("lock {} of {} on {} ({}{}{})", lock.index, format_member(lock.owner->id),
+  return fmt::format("lock {} of {} on {}{} ({}{}{})", lock.index, format_member(lock.owner->id),
                      escape_bytes(lock.resource->name),
+                     format_range(encode_range(lock.range)->get_view()),
                      lock.held_mode ? get_mode_name(*lock.held_mode) : "", lock.request ? "->" : "",
                      lock.request ? get_mode_name(lock.request->mode) : "");
 }
@@ -35,13 +37,15 @@ History::History(const Scheduler& scheduler, const ModelOptions& options)
 }
 
 Lock& History::record_request(MemberId owner, TransactionNumber transaction, std::string_view name,
-                              Mode mode, const RequestOptions& options, bool is_adoption) {
+                              Mode mode, const RequestOptions& options, bool is_adoption,
+                              const KeyRange& range) {
   begin_step();
   Lock& lock = model_.locks.emplace_back(Lock{.index = model_.locks.size(),
                                               .owner = &get_member(owner),
                                               .resource = &get_resource(name),
                                               .transaction = transaction,
-                                              .owning_transaction = transaction});
+                                              .owning_transaction = transaction,
+                                              .range = range});
   lock.resource->locks.push_back(&lock);
   submit_request(lock, is_adoption ? RequestKind::adoption : RequestKind::new_lock, mode, options);
   return lock;
@@ -190,12 +194,14 @@ void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock
   orphans_.record_grant(lock, request);
   for (const PersistentHold* hold : lock.resource->persistent_holds) {
     if (hold->is_orphaned && are_in_conflict(hold->mode, mode) &&
+        have_common_key(hold->lock->range, lock.range) &&
         request.kind != RequestKind::down_conversion) {
       notify_checkers(&Checker::handle_loss, *hold->lock, hold->mode);
     }
   }
   for (Lock* other : lock.resource->locks) {
-    if (other != &lock && other->blocks(mode) && request.kind != RequestKind::down_conversion) {
+    if (other->overlaps(lock) && other->blocks(mode) &&
+        request.kind != RequestKind::down_conversion) {
       end_departed_lock(*other, request.kind == RequestKind::adoption);
     }
   }
@@ -390,7 +396,7 @@ void History::record_query_answer(std::string_view name, Step submission_step,
     }
     const auto match = std::ranges::find_if(locks, [&](const LockDetails& details) {
       return details.owner == get_incarnation(lock->owner->id) &&
-             details.held_mode == lock->held_mode;
+             details.held_mode == lock->held_mode && details.range == lock->range;
     });
     if (match == locks.end()) {
       throw Violation("query", "the answer lacks {}", format_lock(*lock));
@@ -414,7 +420,7 @@ void History::check_deadlines(bool is_converged) {
     });
   }
   visit_locks([this](Lock& lock) {
-    if (lock.request && lock.resource->may_have_had_orphan_against(lock.request->mode,
+    if (lock.request && lock.resource->may_have_had_orphan_against(lock.range, lock.request->mode,
                                                                    lock.request->unblocked.step)) {
       lock.request->unblocked = model_.now;
     }
@@ -492,7 +498,7 @@ Request& History::submit_request(Lock& lock, RequestKind kind, Mode mode,
 
 void History::change_held_mode(Lock& lock, std::optional<Mode> mode) {
   for (Lock* other : lock.resource->locks) {
-    if (other != &lock && other->request && lock.blocks(other->request->mode)) {
+    if (other->overlaps(lock) && other->request && lock.blocks(other->request->mode)) {
       other->request->unblocked = model_.now;
       if (lock.owner->is_live()) {
         other->request->last_blocked_step = model_.now.step;
@@ -507,7 +513,7 @@ void History::end_request(Lock& lock) {
   const bool can_wait = lock.request && lock.request->is_subject_to_queue();
   lock.request.reset();
   for (Lock* other : lock.resource->locks) {
-    if (other->request && can_wait) {
+    if (other->request && can_wait && other->overlaps(lock)) {
       other->request->unblocked = model_.now;
     }
   }

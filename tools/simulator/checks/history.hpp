@@ -17,7 +17,8 @@ class History {
 
   TransactionNumber allocate_transaction() { return ++transaction_count_; }
   Lock& record_request(MemberId owner, TransactionNumber transaction, std::string_view name,
-                       Mode mode, const RequestOptions& options = {}, bool is_adoption = false);
+                       Mode mode, const RequestOptions& options = {}, bool is_adoption = false,
+                       const KeyRange& range = {});
   void record_conversion(Lock& lock, Mode mode, const RequestOptions& options = {},
                          bool invalidates_value = false);
   // The pending request, if there is one, must now fail with `cancelled`.

@@ -11,6 +11,7 @@
 
 #include "simulator/checks/compatibility.hpp"
 #include "simulator/checks/fault_log.hpp"
+#include "simulator/checks/key_ranges.hpp"
 
 namespace interlock::simulator {
 
@@ -106,7 +107,12 @@ struct Lock {
   std::optional<std::string> staged_value;
   bool is_persistent = false;
   int handler_release_count = 0;  // The calls that have released it, or still may.
+  KeyRange range;
 
+  // For a lock of the same resource. No lock overlaps itself.
+  bool overlaps(const Lock& other) const {
+    return &other != this && have_common_key(range, other.range);
+  }
   // Whether it outlasts the lease of a departed owner.
   bool is_retained() const {
     return held_mode && handler_release_count == 0 &&
@@ -148,10 +154,10 @@ struct Resource {
   std::set<const Member*> adopters;  // Every member that has requested an adoption on it.
   std::set<MemberId> requesters;     // Every member that has requested or prefetched it.
 
-  // Whether an orphan may have been in conflict with `mode` at any time since `step`.
-  bool may_have_had_orphan_against(Mode mode, Step step) const {
-    return std::ranges::any_of(persistent_holds, [=](const PersistentHold* hold) {
-      return hold->may_block_since(mode, step);
+  // Whether an orphan may have been in conflict with `mode` in `range` at any time since `step`.
+  bool may_have_had_orphan_against(const KeyRange& range, Mode mode, Step step) const {
+    return std::ranges::any_of(persistent_holds, [&](const PersistentHold* hold) {
+      return hold->may_block_since(mode, step) && have_common_key(range, hold->lock->range);
     });
   }
 };
@@ -207,7 +213,7 @@ struct Model {
   }
 };
 
-// Whether `first` is queued, and the grant rule serves it before `second` on the same resource.
+// Whether `first` is queued, and the grant rule serves it before `second`, if their locks overlap.
 inline bool is_ahead_of(const Request& first, const Request& second) {
   if (!first.queued || &first == &second) {
     return false;

@@ -26,7 +26,8 @@ class NoticeChecker : public Checker {
     }
     state.strongest_mode = get_upper_bound(state.strongest_mode, request.mode);
     if (!request.options.no_wait || request.options.notify_blockers) {
-      get_or_create(requested_modes_, lock.resource->index)[get_index(request.mode)] = true;
+      get_or_create(requested_ranges_, lock.resource->index)[get_index(request.mode)].insert(
+          lock.range);
     }
     for (const Mode mode : kModes) {
       state.is_notified[get_index(mode)] &= lock.blocks(mode);
@@ -40,7 +41,9 @@ class NoticeChecker : public Checker {
       throw Violation("notice", "{} got a notice while it was not held", format_lock(lock));
     }
     if (!are_in_conflict(state.strongest_mode, blocked_mode) ||
-        !get_or_create(requested_modes_, lock.resource->index)[index]) {
+        std::ranges::none_of(
+            get_or_create(requested_ranges_, lock.resource->index)[index],
+            [&](const KeyRange& range) { return have_common_key(range, lock.range); })) {
       throw Violation("notice", "{} cannot have blocked a request for {}", format_lock(lock),
                       get_mode_name(blocked_mode));
     }
@@ -58,7 +61,7 @@ class NoticeChecker : public Checker {
         return;
       }
       for (const Lock* holder : waiter.resource->locks) {
-        if (holder != &waiter && holder->blocks(request.mode) &&
+        if (holder->overlaps(waiter) && holder->blocks(request.mode) &&
             model_.has_propagated(holder->held_since.time, model_.now.time) &&
             !was_notified(*holder, request.mode)) {
           throw Violation("notice", "{} blocks {} and got no notice", format_lock(*holder),
@@ -77,8 +80,8 @@ class NoticeChecker : public Checker {
   }
 
   std::vector<NoticeState> states_;  // By lock.
-  std::vector<ValueByMode<bool>>
-      requested_modes_;  // By resource: ever, by a request that notifies.
+  // By resource: ever, by a request that notifies.
+  std::vector<ValueByMode<std::set<KeyRange>>> requested_ranges_;
 };
 
 }  // namespace

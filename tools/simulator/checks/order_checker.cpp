@@ -4,10 +4,10 @@ namespace interlock::simulator {
 namespace {
 
 bool has_live_blocker(const Lock& lock, Mode mode) {
-  return std::any_of(lock.resource->locks.begin(), lock.resource->locks.end(),
-                     [&](const Lock* holder) {
-                       return holder != &lock && holder->owner->is_live() && holder->blocks(mode);
-                     });
+  return std::any_of(
+      lock.resource->locks.begin(), lock.resource->locks.end(), [&](const Lock* holder) {
+        return holder->overlaps(lock) && holder->owner->is_live() && holder->blocks(mode);
+      });
 }
 
 class OrderChecker : public Checker {
@@ -70,7 +70,7 @@ class OrderChecker : public Checker {
   // A `queued` event also binds an evicted node, which delivers grants until its lease expires.
   static void check_reported_waiters(const Lock& lock, const Request& request) {
     for (const Lock* waiter : lock.resource->locks) {
-      if (waiter == &lock || !waiter->owner->is_live() || !waiter->request) {
+      if (!waiter->overlaps(lock) || !waiter->owner->is_live() || !waiter->request) {
         continue;
       }
       const Request& earlier = *waiter->request;
@@ -84,8 +84,9 @@ class OrderChecker : public Checker {
   // An undelivered grant stays first, also through the failure of its master.
   static void check_undelivered_grants(const Lock& lock, const Request& request) {
     for (const Lock* other : lock.resource->locks) {
-      if (other != &lock && other->owner->is_live() && other->request && other->request->accepted &&
-          !other->request->is_cancelled && are_in_conflict(other->request->mode, request.mode)) {
+      if (other->overlaps(lock) && other->owner->is_live() && other->request &&
+          other->request->accepted && !other->request->is_cancelled &&
+          are_in_conflict(other->request->mode, request.mode)) {
         throw Violation("order", "{} overtook the undelivered grant of {}", format_lock(lock),
                         format_lock(*other));
       }
@@ -95,7 +96,7 @@ class OrderChecker : public Checker {
   template <typename Visitor>
   static void visit_queued_waiters(const Lock& lock, Visitor&& visit) {
     for (const Lock* waiter : lock.resource->locks) {
-      if (waiter != &lock && waiter->request && waiter->request->queued &&
+      if (waiter->overlaps(lock) && waiter->request && waiter->request->queued &&
           waiter->owner->is_live() && lock.owner->is_live()) {
         visit(*waiter, *waiter->request);
       }
@@ -113,7 +114,7 @@ class OrderChecker : public Checker {
   static bool may_have_predecessor(const Lock& lock, const Request& request) {
     return std::any_of(
         lock.resource->locks.begin(), lock.resource->locks.end(), [&](const Lock* waiter) {
-          return waiter != &lock && waiter->request &&
+          return waiter->overlaps(lock) && waiter->request &&
                  (!waiter->request->queued || is_ahead_of(*waiter->request, request));
         });
   }

@@ -17,7 +17,8 @@ bool is_certainly_selected(const OrphanQuery& query, const PersistentHold& hold)
 }
 
 bool can_describe(const ReportedOrphan& orphan, const PersistentHold& hold) {
-  return hold.lock->resource->name == orphan.name && hold.possible_modes.contains(orphan.mode) &&
+  return hold.lock->resource->name == orphan.name && hold.lock->range == orphan.range &&
+         hold.possible_modes.contains(orphan.mode) &&
          hold.transactions.contains(orphan.transaction);
 }
 
@@ -52,7 +53,8 @@ void OrphanModel::record_request(Lock& lock, const Request& request) {
     unsettled_adoptions_.push_back({&lock, !request.options.adopt_orphan});
     // A recovery handler can fail after it has published a higher mode.
     for (PersistentHold* hold : lock.resource->persistent_holds) {
-      if (!request.options.adopt_orphan && hold->may_be_orphan() && may_be_retained(*hold)) {
+      if (!request.options.adopt_orphan && hold->may_be_orphan() && may_be_retained(*hold) &&
+          hold->lock->range == lock.range) {
         hold->possible_modes.insert(request.mode);
       }
     }
@@ -110,7 +112,7 @@ bool OrphanModel::take_orphan(const ReportedOrphan& orphan, bool is_retained) {
 
 void OrphanModel::record_adoption(Lock& lock, const Request& request,
                                   TransactionNumber transaction) {
-  const ReportedOrphan orphan{lock.resource->name, request.mode, transaction};
+  const ReportedOrphan orphan{lock.resource->name, request.mode, transaction, lock.range};
   if (!take_orphan(orphan, /*is_retained=*/!request.options.adopt_orphan)) {
     throw Violation("orphan", "{} adopted {}, which is no orphan", format_lock(lock),
                     format_orphan(orphan));
@@ -124,7 +126,8 @@ void OrphanModel::record_adoption(Lock& lock, const Request& request,
 void OrphanModel::record_grant(Lock& lock, const Request& request) {
   if (request.is_subject_to_queue() || request.options.adopt_orphan) {
     for (const PersistentHold* hold : lock.resource->persistent_holds) {
-      if (hold->lock != &lock && are_in_conflict(hold->mode, request.mode) && must_exist(*hold)) {
+      if (hold->lock->overlaps(lock) && are_in_conflict(hold->mode, request.mode) &&
+          must_exist(*hold)) {
         throw Violation("exclusion", "{} was granted against {}, whose owner left it as an orphan",
                         format_lock(lock), format_lock(*hold->lock));
       }
@@ -140,7 +143,7 @@ void OrphanModel::record_grant(Lock& lock, const Request& request) {
 
 void OrphanModel::check_conflict(const Lock& lock, const Request& request) const {
   for (const PersistentHold* hold : lock.resource->persistent_holds) {
-    if (request.options.adopt_orphan && lock.owner->is_live() &&
+    if (request.options.adopt_orphan && lock.owner->is_live() && hold->lock->range == lock.range &&
         hold->possible_modes == std::set{request.mode} &&
         must_be_orphan_since(*hold, request.submitted)) {
       throw Violation("orphan", "{} did not find the orphan of {}", format_lock(lock),
@@ -265,6 +268,7 @@ void OrphanModel::check_listing(const OrphanQuery& query,
         std::ranges::count_if(hold.lock->resource->persistent_holds, [&](const auto* other) {
           return other->possible_modes == hold.possible_modes &&
                  other->transactions == hold.transactions &&
+                 other->lock->range == hold.lock->range &&
                  must_be_orphan_since(*other, query.submitted);
         });
     if (listed_count < expected_count) {

@@ -23,6 +23,7 @@ struct ReportedOrphan {
   std::string name;
   Mode mode = Mode::NL;
   TransactionNumber transaction = 0;
+  KeyRange range;
 
   bool operator==(const ReportedOrphan&) const = default;
 };

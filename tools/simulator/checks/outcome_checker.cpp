@@ -7,13 +7,17 @@ namespace {
 constexpr Duration kTimerTolerance = 3ms;
 
 // A failure can leave an orphan of a released lock. Its adoption waits for incompatible holders.
-bool may_overlap_orphan(const Resource& resource, Mode mode) {
+bool may_overlap_orphan(const Lock& adopter, Mode mode) {
+  const Resource& resource = *adopter.resource;
   return std::ranges::any_of(resource.persistent_holds, [&](const PersistentHold* orphan) {
     return orphan->may_be_orphan() && orphan->possible_modes.contains(mode) &&
-           (std::ranges::any_of(resource.locks,
-                                [=](const Lock* lock) { return lock->blocks(mode); }) ||
-            std::ranges::any_of(resource.persistent_holds, [=](const PersistentHold* other) {
-              return other != orphan && !other->ended && other->may_block_since(mode, 0);
+           orphan->lock->range == adopter.range &&
+           (std::ranges::any_of(
+                resource.locks,
+                [&](const Lock* lock) { return lock->blocks(mode) && lock->overlaps(adopter); }) ||
+            std::ranges::any_of(resource.persistent_holds, [&](const PersistentHold* other) {
+              return other != orphan && !other->ended && other->may_block_since(mode, 0) &&
+                     have_common_key(other->lock->range, adopter.range);
             }));
   });
 }
@@ -69,7 +73,7 @@ class OutcomeChecker : public Checker {
       if (request.is_cancelled) {
         throw Violation("outcome", "{} is still pending after its cancel", format_lock(lock));
       }
-      if (request.options.adopt_orphan && may_overlap_orphan(*lock.resource, request.mode)) {
+      if (request.options.adopt_orphan && may_overlap_orphan(lock, request.mode)) {
         admission_delays_[lock.index] =
             model_.now.time + kDeadlineCheckInterval - request.submitted.time;
       }
@@ -87,7 +91,7 @@ class OutcomeChecker : public Checker {
   void record_adoption_end(const Lock& lock, const Request& request) {
     for (const Lock* other : lock.resource->locks) {
       if (request.options.adopt_orphan && other->request && other->request->options.adopt_orphan &&
-          other->request->mode == request.mode) {
+          other->request->mode == request.mode && other->range == lock.range) {
         Duration& delay = admission_delays_[other->index];
         delay = std::max(delay, model_.now.time - other->request->submitted.time);
       }

@@ -9,7 +9,6 @@ class TokenChecker : public Checker {
 
   void handle_token(const Lock& lock, const Request& request, FencingToken token) override {
     FencingToken& lock_token = get_or_create(lock_tokens_, lock.index);
-    FencingToken& resource_token = get_or_create(resource_tokens_, lock.resource->index);
     if (!is_writer_mode(request.mode) || request.kind == RequestKind::down_conversion) {
       const FencingToken expected = is_writer_mode(request.mode) ? lock_token : 0;
       if (token != expected) {
@@ -18,17 +17,23 @@ class TokenChecker : public Checker {
       }
       return;
     }
+    auto& range_tokens = get_or_create(resource_tokens_, lock.resource->index);
+    FencingToken resource_token = 0;
+    for (const auto& [range, range_token] : range_tokens) {
+      resource_token =
+          std::max(resource_token, have_common_key(range, lock.range) ? range_token : 0);
+    }
     if (token <= resource_token || token > INT64_MAX) {
       throw Violation("token", "{} got fencing_token={:#x} after {:#x}", format_lock(lock), token,
                       resource_token);
     }
-    lock_token = resource_token = token;
+    lock_token = range_tokens[lock.range] = token;
   }
 
  private:
   // The latest ones, by index.
   std::vector<FencingToken> lock_tokens_;
-  std::vector<FencingToken> resource_tokens_;
+  std::vector<std::map<KeyRange, FencingToken>> resource_tokens_;
 };
 
 }  // namespace

@@ -31,7 +31,7 @@ VertexMask find_successors(const WaitGraph& graph, const WaitScope& scope, const
   }
   VertexMask successors = 0;
   for (const Lock* other : lock.resource->locks) {
-    if (other == &lock) {
+    if (!other->overlaps(lock)) {
       continue;
     }
     Mode effective_mode =
@@ -55,7 +55,7 @@ bool is_grantable(const WaitGraph& graph, const WaitScope& scope, const Lock& lo
   const Request& request = lock.request.value();
   return std::none_of(
       lock.resource->locks.begin(), lock.resource->locks.end(), [&](const Lock* other) {
-        if (other == &lock || (find_transaction_vertices(graph, *other) & pending) == 0) {
+        if (!other->overlaps(lock) || (find_transaction_vertices(graph, *other) & pending) == 0) {
           return false;
         }
         const VertexMask vertex = find_lock_vertex(graph, *other);

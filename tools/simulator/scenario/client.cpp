@@ -40,6 +40,10 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
                (operation_name == "begin_transaction" || operation_name == "request_lock" ||
                 operation_name == "request_at_least" || operation_name == "adopt_lock")) {
       cluster_.increment_counter("outcome", "refused_at_limit");
+    } else if (status.get_code() == StatusCode::unsupported &&
+               cluster_.get_engine(get_node(member)).get_membership().get_view().protocol_version <
+                   kRangeProtocolVersion) {
+      cluster_.increment_counter("outcome", "unsupported");
     } else {
       throw Violation("operation", "{} on {} failed with `{}`: {}", operation_name,
                       format_member(member), get_status_code_name(status.get_code()),
@@ -199,10 +203,13 @@ void Client::roll_back_lock(ClientLock& lock, Mode mode, const ReleaseOptions& o
 }
 
 ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, std::string_view name,
-                                 Mode mode, const RequestOptions& options, bool is_adoption) {
+                                 Mode mode, const RequestOptions& options, bool is_adoption,
+                                 const KeyRange& range) {
   const MemberId owner = cluster_.get_member(node);
   LockRequest request = make_lock_request(transaction, name, mode, options);
   request.is_adoption = is_adoption;
+  const EncodedRange encoded_range = *encode_range(range);
+  request.range = encoded_range.get_view();
   ClientLock* lock = nullptr;
   call_engine(
       owner, is_adoption ? "adopt_lock" : "request_lock",
@@ -212,11 +219,14 @@ ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, st
 }
 
 void Client::request_at_least(ClientTransaction& transaction, std::string_view name, Mode mode,
-                              const RequestOptions& options) {
-  const LockRequest request = make_lock_request(&transaction, name, mode, options);
+                              const RequestOptions& options, const KeyRange& range) {
+  LockRequest request = make_lock_request(&transaction, name, mode, options);
+  const EncodedRange encoded_range = *encode_range(range);
+  request.range = encoded_range.get_view();
   const bool has_lock =
       std::any_of(transaction.locks.begin(), transaction.locks.end(), [&](const ClientLock* lock) {
-        return !lock->own_number && lock->model->resource->name == name;
+        return !lock->own_number && lock->model->resource->name == name &&
+               lock->model->range == range;
       });
   call_engine(
       transaction.owner, "request_at_least",
@@ -229,7 +239,7 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
         ClientLock& lock = event_recorder_.get_lock(transaction.owner, result->lock);
         if (!result->prior_mode || lock.model->held_mode != result->prior_mode ||
             lock.transaction != &transaction || lock.own_number ||
-            lock.model->resource->name != name) {
+            lock.model->resource->name != name || lock.model->range != range) {
           throw Violation("outcome", "request_at_least misreported {}", format_lock(*lock.model));
         }
         lock.outcome.reset();
@@ -451,7 +461,7 @@ ReportedOrphan Client::make_reported_orphan(const LockDetails& orphan) const {
   if (!orphan.label.empty() && orphan.label != std::to_string(number)) {
     throw Violation("orphan", "an orphan of transaction {} has label={}", number, orphan.label);
   }
-  return {orphan.name, orphan.held_mode.value_or(Mode::NL), number};
+  return {orphan.name, orphan.held_mode.value_or(Mode::NL), number, orphan.range};
 }
 
 const std::optional<StatusCode>& Client::release_retained_lock(NodeId node, MemberId owner,
@@ -534,13 +544,17 @@ ClientLock& Client::add_lock(MemberId owner, LockId id, ClientTransaction* trans
   ClientLock& lock =
       locks_.emplace_back(ClientLock{.owner = owner, .id = id, .transaction = transaction});
   event_recorder_.add_lock(lock);
+  if (!request.range.is_whole()) {
+    cluster_.increment_counter("operation", "lock_range");
+  }
   const TransactionNumber number =
       transaction ? transaction->number : lock.own_number.emplace(history_.allocate_transaction());
   if (transaction != nullptr) {
     transaction->locks.push_back(&lock);
   }
   lock.model = &history_.record_request(owner, number, request.name, request.mode, request.options,
-                                        request.is_adoption || request.options.adopt_orphan);
+                                        request.is_adoption || request.options.adopt_orphan,
+                                        decode_range(request.range));
   INTERLOCK_TRACE(cluster_.get_scheduler(), "  lock {} has ID #{:x}", lock.model->index,
                   static_cast<std::uint64_t>(id));
   return lock;

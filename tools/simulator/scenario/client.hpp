@@ -9,7 +9,8 @@
 namespace interlock::simulator {
 
 // The node of an operation must be an active member. A method that returns a pointer returns null
-// if the engine is at a limit. The objects live as long as the client. Not thread-safe.
+// if the engine is at a limit or cannot lock ranges yet. The objects live as long as the client.
+// Not thread-safe.
 class Client : private ClusterObserver {
  public:
   explicit Client(CheckedCluster& cluster);
@@ -33,10 +34,11 @@ class Client : private ClusterObserver {
 
   // `transaction` may be null.
   ClientLock* request_lock(NodeId node, ClientTransaction* transaction, std::string_view name,
-                           Mode mode, const RequestOptions& options = {}, bool is_adoption = false);
+                           Mode mode, const RequestOptions& options = {}, bool is_adoption = false,
+                           const KeyRange& range = {});
   // No lock of `transaction` on `name` may have a request pending.
   void request_at_least(ClientTransaction& transaction, std::string_view name, Mode mode,
-                        const RequestOptions& options);
+                        const RequestOptions& options, const KeyRange& range = {});
   void request_conversion(ClientLock& lock, Mode mode, const RequestOptions& options = {}) {
     convert_lock(lock, mode, options, false);
   }

@@ -155,6 +155,12 @@ void EventRecorder::handle_grant(ClientLock& lock, Mode mode) {
     return;
   }
   const Result<ValueBlock> value = cluster_.read_value(get_node(lock.owner), lock.id);
+  if (!lock.model->range.is_whole()) {
+    if (value.get_status().get_code() != StatusCode::invalid_argument) {
+      throw Violation("value", "{} has a value block", format_lock(*lock.model));
+    }
+    return history_.record_grant(*lock.model, mode);
+  }
   if (!value.is_ok()) {
     throw Violation("value", "{}: {}", format_lock(*lock.model), value.get_status().get_message());
   }

@@ -65,7 +65,7 @@ void OrphanResolver::adopt_orphan(NodeId node, const LockDetails& orphan) {
   }
   ClientLock* const lock =
       client_.request_lock(node, nullptr, orphan.name, orphan.held_mode.value_or(Mode::NL),
-                           {.persistent = true, .adopt_orphan = true});
+                           {.persistent = true, .adopt_orphan = true}, false, orphan.range);
   cluster_.increment_counter("operation", "adopt_orphan");
   workload_.add_cached_lock(*lock);
   if (random_.draw_chance(30)) {

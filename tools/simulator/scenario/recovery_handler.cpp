@@ -92,7 +92,7 @@ void RecoveryHandler::adopt_listed_locks(Recovery& recovery) {
   for (const RetainedLock& lock : *recovery.retained_locks) {
     if (ClientLock* adopted = random_.draw_chance(50)
                                   ? client_.request_lock(get_node(recovery.handler), nullptr,
-                                                         lock.name, lock.mode, {}, true)
+                                                         lock.name, lock.mode, {}, true, lock.range)
                                   : nullptr) {
       recovery.adopted_locks.push_back(adopted);
       workload_.add_cached_lock(*adopted);
@@ -133,8 +133,9 @@ void RecoveryHandler::adopt_locks(Recovery& recovery) {
           !lock->held_mode || !random_.draw_chance(50)) {
         continue;
       }
-      if (ClientLock* adopted = client_.request_lock(get_node(recovery.handler), nullptr,
-                                                     resource.name, *lock->held_mode, {}, true)) {
+      if (ClientLock* adopted =
+              client_.request_lock(get_node(recovery.handler), nullptr, resource.name,
+                                   *lock->held_mode, {}, true, lock->range)) {
         recovery.adopted_locks.push_back(adopted);
         workload_.add_cached_lock(*adopted);
       }

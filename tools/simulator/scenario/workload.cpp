@@ -297,14 +297,16 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   const NameProfile& name = draw_name(node);
   const Mode mode = draw_mode(name);
   const RequestOptions options = draw_request_options();
+  const KeyRange range = name.ranges.empty() ? KeyRange() : random_.draw_element(name.ranges);
   const bool has_lock = std::any_of(part.locks.begin(), part.locks.end(), [&](const auto* lock) {
-    return lock->model->resource->name == name.name;
+    return lock->model->resource->name == name.name && have_common_key(lock->model->range, range);
   });
   if (random_.draw_chance(profile_.prefetch_percent)) {
     client_.prefetch_lock(part.owner, name.name, mode);
   }
   if (operation == Operation::request_cached_lock && cached_locks_.size() < kMaxCachedLockCount) {
-    if (ClientLock* lock = client_.request_lock(node, nullptr, name.name, mode, options)) {
+    if (ClientLock* lock =
+            client_.request_lock(node, nullptr, name.name, mode, options, false, range)) {
       add_cached_lock(*lock);
       if (lock->exists() && random_.draw_chance(40)) {
         client_.attach_lock(part, *lock);
@@ -313,9 +315,9 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   } else if (operation == Operation::request_at_least && !has_pending_request(&part) &&
              std::ranges::none_of(part.locks, &ClientLock::is_lowering) &&
              cluster_.get_history().get_model().members.at(part.owner).is_live()) {
-    client_.request_at_least(part, name.name, mode, options);
+    client_.request_at_least(part, name.name, mode, options, range);
   } else if (!has_lock || random_.draw_chance(10)) {
-    client_.request_lock(node, &part, name.name, mode, options);
+    client_.request_lock(node, &part, name.name, mode, options, false, range);
   }
 }
 
@@ -365,7 +367,7 @@ void Workload::end_session(Session& session) {
 void Workload::stage_value(ClientLock& lock) {
   const std::optional<Mode> held_mode = lock.model->held_mode;
   if (held_mode && is_writer_mode(*held_mode) && get_name_profile(lock).uses_value &&
-      random_.draw_chance(70)) {
+      lock.model->range.is_whole() && random_.draw_chance(70)) {
     std::string bytes = fmt::format("v{}", ++value_count_);
     bytes.resize(random_.draw_chance(5) ? kMaxValueSize : bytes.size(), '_');
     client_.set_value(lock, value_count_ == 1 ? "" : bytes);

@@ -31,9 +31,33 @@ NameProfile draw_name_profile(Random& random, std::uint32_t index, NodeId node_c
   return {name, random.draw_element(kModeMixes), random.draw_chance(60)};
 }
 
+// The keys differ within and after their first eight bytes, and only in length.
+std::vector<KeyRange> draw_ranges(Random& random) {
+  const std::array<std::string, 9> keys{"",
+                                        std::string(1, '\0'),
+                                        "a",
+                                        "aaaaaaaa",
+                                        "aaaaaaaab",
+                                        std::string(kMaxKeySize, 'b'),
+                                        make_integer_key(-1),
+                                        make_integer_key(0),
+                                        std::string(8, '\xff')};
+  std::vector<KeyRange> ranges(random.draw_choice({2, 3, 5, 12}));
+  const std::uint32_t plain_percent = random.draw_choice({0, 10, 50});
+  for (KeyRange& range : ranges) {
+    if (!random.draw_chance(plain_percent)) {
+      const std::size_t first = random.draw_index(keys.size());
+      const std::size_t last = first + random.draw_choice({1, 1, 2, 3, 5});
+      range = {keys[first], last < keys.size() ? std::optional(keys[last]) : std::nullopt};
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
 
-WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay) {
+WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay,
+                                      bool has_ranges) {
   WorkloadProfile profile{.session_count = random.draw_choice({2U, 3U, 5U, 8U, 12U, 20U}),
                           .affinity_percent = random.draw_choice({0U, 0U, 80U, 97U}),
                           .concurrency_percent = random.draw_choice({0U, 0U, 3U, 20U, 80U}),
@@ -47,9 +71,13 @@ WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duratio
                           .prefetch_percent = random.draw_choice({0U, 0U, 20U, 80U}),
                           .burst_interval = network_delay / random.draw_choice({1, 2, 8}),
                           .idle_interval = random.draw_choice({2ms, 8ms, 20ms, 60ms})};
-  const std::uint32_t name_count = random.draw_choice({1, 2, 3, 3, 5, 8, 16, 40});
+  const std::uint32_t name_count = has_ranges ? random.draw_choice({1, 1, 2, 3, 5})
+                                              : random.draw_choice({1, 2, 3, 3, 5, 8, 16, 40});
   for (std::uint32_t index = 0; index < name_count; ++index) {
     profile.names.push_back(draw_name_profile(random, index, node_count));
+    if (has_ranges && (index == 0 || random.draw_chance(70))) {
+      profile.names.back().ranges = draw_ranges(random);
+    }
   }
   for (std::uint32_t& weight : profile.operation_weights) {
     weight = random.draw_choice({0, 0, 0, 1, 3, 10, 30});

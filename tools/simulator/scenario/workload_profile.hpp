@@ -44,6 +44,7 @@ struct NameProfile {
   std::string name;
   std::array<std::uint32_t, kModes.size()> mode_weights{};
   bool uses_value = false;
+  std::vector<KeyRange> ranges;  // Empty if the name has only plain locks.
 };
 
 struct WorkloadProfile {
@@ -69,6 +70,7 @@ struct WorkloadProfile {
   Duration idle_interval{};
 };
 
-WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay);
+WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay,
+                                      bool has_ranges = false);
 
 }  // namespace interlock::simulator
