@@ -66,6 +66,9 @@ void OrphanResolver::adopt_orphan(NodeId node, const LockDetails& orphan) {
   ClientLock* const lock =
       client_.request_lock(node, nullptr, orphan.name, orphan.held_mode.value_or(Mode::NL),
                            {.persistent = true, .adopt_orphan = true}, false, orphan.range);
+  if (lock == nullptr) {
+    return;  // The node has yet to learn of the upgrade.
+  }
   cluster_.increment_counter("operation", "adopt_orphan");
   workload_.add_cached_lock(*lock);
   if (random_.draw_chance(30)) {
