@@ -62,10 +62,10 @@ def run_demo(start_demo):
 def test_audit_passes_after_a_kill_and_a_pause(run_demo):
     result = run_demo()
     assert result["eviction_count"] == result["rejoin_count"] == 2
-    # One booking had 1 of its 3 seats, and one had its seats but no ticket.
-    assert result["undone_booking_count"] >= 1
-    assert result["finished_booking_count"] >= 1
+    # One booking had 1 of its 3 seats, and one had its seats but no ticket. Both were committed.
+    assert result["finished_fault_booking_count"] == 2
     assert result["unconfirmed_ticket_count"] >= 1
+    assert result["rebuilt_page_count"] >= 1
     assert result["deadlock_count"] > 0
     assert result["ddl_count"] > 0
 
@@ -74,13 +74,13 @@ def test_audit_passes_after_a_kill_and_a_pause(run_demo):
 def test_recovery_survives_the_death_of_the_recovering_server(run_demo, scenario):
     result = run_demo("--scenario", scenario)
     assert result["fault_count"] == result["eviction_count"] == 2
-    assert result["undone_booking_count"] >= 1
+    assert result["finished_fault_booking_count"] == 1
 
 
 def test_recovery_runs_after_a_cold_start(run_demo):
     result = run_demo("--scenario", "cold-start")
     assert result["rejoin_count"] == 8
-    assert result["undone_booking_count"] >= 1
+    assert result["finished_fault_booking_count"] == 1
 
 
 def test_backup_during_the_sale_restores_to_a_consistent_database(run_demo):
@@ -94,8 +94,8 @@ def test_audit_fails_without_row_locks(run_demo):
 
 def test_audit_fails_without_recovery(run_demo):
     result = run_demo("--skip-recovery", expected_status=1)
-    assert result["partial_unconfirmed_count"] >= 2
-    assert result["double_sold_seat_count"] == result["damaged_confirmed_count"] == 0
+    assert result["finished_fault_booking_count"] == 0
+    assert result["damaged_confirmed_count"] >= 2
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])

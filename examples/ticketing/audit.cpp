@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "ticketing/lock_names.hpp"
+#include "ticketing/error.hpp"
 
 namespace ticketing {
 namespace {
@@ -45,6 +45,11 @@ AuditResult audit_tables(std::span<const BookingId> seats, std::span<const Ticke
            owned_seats.at(booking.id) ==
                std::set(booking.get_seats().begin(), booking.get_seats().end());
   };
+  for (const auto& entry : bookings) {
+    if (is_complete(entry.second)) {
+      result.complete_booking_ids.push_back(entry.first);
+    }
+  }
   for (const Booking& booking : confirmed_bookings) {
     result.damaged_confirmed_count += !is_complete(booking);
     owned_seats.erase(booking.id);
@@ -58,12 +63,28 @@ AuditResult audit_tables(std::span<const BookingId> seats, std::span<const Ticke
   return result;
 }
 
-AuditResult audit_disk(interlock::Node& node, std::span<const Booking> confirmed_bookings) {
-  interlock::Transaction transaction = require_value(node.begin_transaction({.label = "audit"}));
-  for (const std::string_view table : {kSeatTableLock, kTicketTableLock}) {
-    require_value(transaction.acquire(table, interlock::Mode::PR));
+AuditResult audit_disk(interlock::Node& node, std::span<const Booking> confirmed_bookings,
+                       PageId end_page) {
+  constexpr std::size_t kPagesPerRead = 128;
+  end_page =
+      std::min<std::uint64_t>(end_page, (node.get_disk_size() - get_page_offset(0)) / kPageSize);
+  std::vector<BookingId> seats;
+  std::vector<Ticket> tickets;
+  std::vector<Page> pages;
+  for (PageId id = 0; id < end_page;) {
+    pages.resize(std::min<std::size_t>(kPagesPerRead, end_page - id));
+    require_ok(node.read_disk(get_page_offset(id), std::as_writable_bytes(std::span(pages))));
+    for (const Page& page : pages) {
+      while (kSeats.get_page_id(seats.size()) == id) {
+        seats.push_back(kSeats.read_row(page, seats.size()).booking);
+      }
+      while (kTickets.get_page_id(tickets.size()) == id) {
+        tickets.push_back(kTickets.read_row(page, tickets.size()));
+      }
+      ++id;
+    }
   }
-  return audit_tables(kSeats.read_all_rows(node), kTickets.read_all_rows(node), confirmed_bookings);
+  return audit_tables(seats, tickets, confirmed_bookings);
 }
 
 }  // namespace ticketing

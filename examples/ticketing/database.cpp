@@ -3,102 +3,204 @@
 #include <algorithm>
 
 #include "ticketing/lock_names.hpp"
+#include "ticketing/redo.hpp"
 
 namespace ticketing {
 namespace {
 
+using interlock::CompletionQueue;
+using interlock::Event;
 using interlock::Mode;
+using interlock::RequestOptions;
+using interlock::StatusCode;
 using interlock::Transaction;
 
 // Every booking queues behind waiting DDL, so DDL must not wait long.
-constexpr std::chrono::milliseconds kDdlTimeout(500);
+constexpr RequestOptions kDdlLockOptions = {.timeout = std::chrono::milliseconds(500)};
 // Above the bookings' 0, so that a booking is the victim of a deadlock with DDL.
-constexpr std::uint32_t kDdlVictimCost = 100;
-
-void validate_booking(const Booking& booking) {
-  const auto is_valid_seat = [&](SeatId seat) {
-    const auto seats = booking.get_seats();
-    return seat < kSeats.row_count && std::count(seats.begin(), seats.end(), seat) == 1;
-  };
-  if (booking.id == kNoBooking || booking.id >= kTickets.row_count || booking.seat_count == 0 ||
-      booking.seat_count > kMaxSeatsPerBooking ||
-      !std::all_of(booking.get_seats().begin(), booking.get_seats().end(), is_valid_seat)) {
-    throw StatusError(
-        {interlock::StatusCode::invalid_argument,
-         "booking " + std::to_string(booking.id) + " has an invalid ID or seat list"});
-  }
-}
+constexpr interlock::TransactionOptions kDdlOptions = {.label = "alter table", .victim_cost = 100};
+// The order fails if a failed server holds the seat, so that the buyer can choose another.
+constexpr RequestOptions kSeatLockOptions = {.fail_if_retained = true};
+constexpr RequestOptions kTableLockOptions;
 
 }  // namespace
 
-Session::Session(interlock::Node& node, std::size_t session_index, const TestOptions& test_options)
-    : node_(node),
-      log_index_(node.get_incarnation().node * kSessionsPerServer + session_index),
-      test_options_(test_options) {}
+Task<> Database::open_database() {
+  const std::string name = get_log_lock_name(server_);
+  const auto request_log_lock = [&](CompletionQueue& queue, void* context) {
+    return queue.request_lock(nullptr, name, Mode::EX, {}, context);
+  };
+  Event event = co_await loop_.request_lock(request_log_lock);
+  while (event.status != StatusCode::ok) {
+    co_await loop_.back_off(0);
+    event = co_await loop_.request_lock(request_log_lock);
+  }
+  log_lock_ = event.lock;
+  co_await log_.open_log();
+}
 
-bool Session::sell_seats(const Booking& booking) {
-  validate_booking(booking);
+Task<> Database::close_database() {
+  while (is_checkpoint_running_) {
+    co_await checkpoint_ended_.wait();
+  }
+  co_await run_checkpoint(log_.get_applied_lsn());
+  co_await cache_.evict_all_pages();
+  exit_on_error(loop_.get_lock_queue().release(log_lock_, {}, nullptr));
+}
+
+Task<TransactionResult> Database::sell_seats(Booking booking) {
+  if (!is_valid_booking(booking)) {
+    co_return TransactionResult();
+  }
   const std::string label = "booking " + std::to_string(booking.id);
-  Transaction transaction = require_value(node_.begin_transaction({.label = label}));
-  require_value(transaction.acquire(get_booking_lock_name(booking.id), Mode::EX));
+  const interlock::TransactionOptions options = {.label = label};
+  const TransactionBody run_body = [&](Transaction& transaction) {
+    return try_booking(transaction, booking);
+  };
+  co_return co_await run_transaction(options, run_body);
+}
+
+Task<TransactionResult> Database::alter_schema() {
+  const TransactionBody run_body = std::bind_front(&Database::try_schema_change, this);
+  co_return co_await run_transaction(kDdlOptions, run_body);
+}
+
+bool Database::is_valid_booking(const Booking& booking) const {
+  const std::uint64_t disk_size = loop_.get_node().get_disk_size();
+  const auto is_on_disk = [&](PageId page) { return get_page_offset(page + 1) <= disk_size; };
+  const auto is_valid_seat = [&](SeatId seat) {
+    return is_on_disk(kSeats.get_page_id(seat)) &&
+           std::ranges::count(booking.get_seats(), seat) == 1;
+  };
+  return booking.id != kNoBooking && is_on_disk(kTickets.get_page_id(booking.id)) &&
+         booking.seat_count > 0 && booking.seat_count <= kMaxSeatsPerBooking &&
+         std::ranges::all_of(booking.get_seats(), is_valid_seat);
+}
+
+// Runs the body again after each `deadlock` or `retryable` error.
+Task<TransactionResult> Database::run_transaction(interlock::TransactionOptions options,
+                                                  const TransactionBody& run_body) {
+  TransactionResult result;
+  for (unsigned refusal_count = 0;;) {
+    interlock::Result<Transaction> transaction = loop_.get_node().begin_transaction(options);
+    Attempt attempt = {.status = transaction.get_status().get_code()};
+    if (transaction.is_ok()) {
+      attempt = co_await run_body(*transaction);
+      exit_on_error(loop_.get_lock_queue().end_transaction(*transaction, {}, nullptr));
+    }
+    if (attempt.status == StatusCode::deadlock) {
+      ++result.deadlock_count;  // No backoff: the next attempt queues behind the survivor.
+    } else if (attempt.status == StatusCode::retryable) {
+      co_await loop_.back_off(refusal_count++);
+    } else {
+      result.outcome = attempt.status == StatusCode::ok ? attempt.outcome : Outcome::failed;
+      co_return result;
+    }
+  }
+}
+
+// request_at_least() reuses or converts the transaction's lock on `name`.
+Task<StatusCode> Database::hold_lock(Transaction& transaction, std::string_view name, Mode mode,
+                                     RequestOptions options) {
+  const auto request = [&](CompletionQueue& queue, void* context) {
+    return queue.request_at_least(transaction, name, mode, options, context);
+  };
+  const Event event = co_await loop_.request_lock(request);
+  co_return event.status;
+}
+
+Task<StatusCode> Database::lock_seats(Transaction& transaction, const Booking& booking, Mode mode) {
+  if (options_.test.skips_row_locks) {
+    co_return StatusCode::ok;
+  }
   for (const SeatId seat : booking.get_seats()) {
-    lock_seat(transaction, seat, Mode::PR);
-    if (kSeats.read_row(node_, seat) != kNoBooking) {
-      return false;
+    const std::string name = get_seat_lock_name(seat);
+    const StatusCode status = co_await hold_lock(transaction, name, mode, kSeatLockOptions);
+    if (status != StatusCode::ok) {
+      co_return status;
+    }
+  }
+  co_return StatusCode::ok;
+}
+
+// The seats' locks last from the check until the pages have the booking. The pages themselves may
+// go to other servers meanwhile, so a hot page never waits for a log write.
+Task<Database::Attempt> Database::try_booking(Transaction& transaction, const Booking& booking) {
+  Attempt attempt;
+  for (const std::string_view table : kTableLocks) {
+    attempt.status = co_await hold_lock(transaction, table, Mode::CW, kTableLockOptions);
+    if (attempt.status != StatusCode::ok) {
+      co_return attempt;
+    }
+  }
+  attempt.status = co_await lock_seats(transaction, booking, Mode::PR);
+  if (attempt.status != StatusCode::ok) {
+    co_return attempt;
+  }
+  for (const SeatId seat : booking.get_seats()) {
+    const Page* page = co_await cache_.read_page(kSeats.get_page_id(seat), Mode::EX);
+    if (kSeats.read_row(*page, seat).booking != kNoBooking) {
+      attempt.outcome = Outcome::sold_out;
+      co_return attempt;
     }
   }
   // Two buyers that read the same free seat deadlock here. The victim retries, and finds it sold.
-  for (const SeatId seat : booking.get_seats()) {
-    lock_seat(transaction, seat, Mode::EX);
+  attempt.status = co_await lock_seats(transaction, booking, Mode::EX);
+  if (attempt.status != StatusCode::ok) {
+    co_return attempt;
   }
-  require_value(transaction.acquire(kTicketTableLock, Mode::CW));
-  // A recovery may write the ticket with this schema version, so the lock must outlast this server.
-  require_value(transaction.acquire(kSchemaLock, Mode::PR, {.persistent = true}));
-  const LogRecord record = {.ticket = {booking, kSchemaVersion.read_row(node_, 0)},
-                            .owner = node_.get_incarnation()};
-  run_critical_section([&] { write_booking(record); });
-  // The booking is durable, whatever end() returns.
-  static_cast<void>(transaction.end());
-  return true;
+  const Page* schema = co_await cache_.read_page(kSchemaVersion.get_page_id(0), Mode::PR);
+  // A seat is sold once, so its only change is its first.
+  const Ticket ticket = {booking, kSchemaVersion.read_row(*schema, 0), 1};
+  const Lsn lsn = co_await log_.append_record(ticket);
+  co_await apply_booking(ticket, lsn);
+  co_return attempt;
 }
 
-// hold_at_least() reuses or converts the transaction's lock. A second lock on the table would
-// queue behind waiting DDL, which waits for the first.
-void Session::lock_seat(Transaction& transaction, SeatId seat, Mode mode) const {
-  require_value(transaction.hold_at_least(kSeatTableLock, mode == Mode::EX ? Mode::CW : Mode::CR));
-  if (!test_options_.skips_row_locks) {
-    // The order fails if a failed server holds the seat, so the session can serve other buyers.
-    require_value(
-        transaction.hold_at_least(get_seat_lock_name(seat), mode, {.fail_if_retained = true}));
+Task<> Database::apply_booking(const Ticket& ticket, Lsn lsn) {
+  for (const SeatId seat : ticket.booking.get_seats()) {
+    Page* page = co_await cache_.update_page(kSeats.get_page_id(seat), lsn);
+    write_seat(*page, seat, ticket);
+    options_.test.on_fault_point(FaultPoint::after_seat, ticket.booking, server_);
+  }
+  options_.test.on_fault_point(FaultPoint::before_ticket, ticket.booking, server_);
+  Page* page = co_await cache_.update_page(kTickets.get_page_id(ticket.booking.id), lsn);
+  write_ticket(*page, ticket);
+  log_.mark_applied(lsn);
+  if (!is_checkpoint_running_) {
+    loop_.spawn(run_checkpoints());
   }
 }
 
-// The log record exists from before the first row is written until before the locks are released.
-// So the recovery can rely on the dead server's locks to cover every row that its log names.
-void Session::write_booking(const LogRecord& record) {
-  const Booking& booking = record.ticket.booking;
-  kLogs.write_row(node_, log_index_, record);
-  require_ok(node_.flush_disk());
-  for (const SeatId seat : booking.get_seats()) {
-    kSeats.write_row(node_, seat, booking.id);
-    test_options_.on_fault_point(FaultPoint::after_seat, record);
+// One atomic write needs no log record.
+Task<Database::Attempt> Database::try_schema_change(Transaction& transaction) {
+  Attempt attempt;
+  for (const std::string_view table : kTableLocks) {
+    attempt.status = co_await hold_lock(transaction, table, Mode::EX, kDdlLockOptions);
+    if (attempt.status != StatusCode::ok) {
+      co_return attempt;
+    }
   }
-  test_options_.on_fault_point(FaultPoint::before_ticket, record);
-  kTickets.write_row(node_, booking.id, record.ticket);
-  require_ok(node_.flush_disk());
-  // No flush: if a power loss brings the record back, its recovery rewrites the same ticket.
-  kLogs.write_row(node_, log_index_, {});
+  Page* page = co_await cache_.update_page(kSchemaVersion.get_page_id(0), kNoLsn);
+  kSchemaVersion.write_row(*page, 0, kSchemaVersion.read_row(*page, 0) + 1);
+  co_await cache_.write_page(kSchemaVersion.get_page_id(0));
+  co_return attempt;
 }
 
-void Session::alter_schema() {
-  Transaction transaction = require_value(
-      node_.begin_transaction({.label = "alter table", .victim_cost = kDdlVictimCost}));
-  for (const std::string_view name : {kSeatTableLock, kTicketTableLock, kSchemaLock}) {
-    require_value(transaction.acquire(name, Mode::EX, {.timeout = kDdlTimeout}));
+Task<> Database::run_checkpoints() {
+  is_checkpoint_running_ = true;
+  while (log_.get_applied_lsn() - log_.get_start_lsn() >= 2 * options_.checkpoint_record_count) {
+    co_await run_checkpoint(log_.get_applied_lsn() - options_.checkpoint_record_count);
+    ++checkpoint_count_;
   }
-  // One atomic write needs no log record.
-  kSchemaVersion.write_row(node_, 0, kSchemaVersion.read_row(node_, 0) + 1);
-  require_ok(node_.flush_disk());
+  is_checkpoint_running_ = false;
+  checkpoint_ended_.notify_all();
+}
+
+// Transactions continue meanwhile.
+Task<> Database::run_checkpoint(Lsn lsn) {
+  co_await cache_.write_pages_below(lsn);
+  co_await log_.drop_records(lsn);
 }
 
 }  // namespace ticketing

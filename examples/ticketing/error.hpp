@@ -1,8 +1,6 @@
-// The example turns a failed Status into an exception. Unwinding then rolls a transaction back,
-// because the destructor of interlock::Transaction releases its locks.
+// Error handling outside and inside the event loop.
 #pragma once
 
-#include <functional>
 #include <interlock/types.hpp>
 #include <stdexcept>
 
@@ -19,6 +17,7 @@ class StatusError : public std::runtime_error {
   interlock::StatusCode code_;
 };
 
+// These throw StatusError, so no coroutine may call them.
 void require_ok(const interlock::Status& status);
 
 template <typename Value>
@@ -27,11 +26,11 @@ Value require_value(interlock::Result<Value> result) {
   return *std::move(result);
 }
 
-// Runs `attempt` again after each `deadlock` or `retryable` error. Returns the number of deadlocks.
-unsigned retry_transaction(const std::function<void()>& attempt);
+// Ends the process, and releases no lock: the locks hide pages that lack committed changes until
+// another server has recovered this one.
+[[noreturn]] void exit_with_error(std::string_view message);
 
-// Runs `section`, during which the data on the disk is inconsistent. Releasing the locks would
-// expose that, so any error but `fenced` ends the process, and another server recovers it.
-void run_critical_section(const std::function<void()>& section);
+// Exits after any error but `fenced`, which ends the event loop by an event of its own.
+void exit_on_error(const interlock::Status& status);
 
 }  // namespace ticketing

@@ -7,28 +7,19 @@
 
 namespace ticketing {
 
-// Readers of rows hold CR, writers CW, and DDL holds EX.
-inline constexpr std::string_view kSeatTableLock = "table/seat";
-inline constexpr std::string_view kTicketTableLock = "table/ticket";
+// A booking holds them in CW, and DDL in EX.
+inline constexpr std::array<std::string_view, 2> kTableLocks = {"table/seat", "table/ticket"};
 
-// Guards kSchemaVersion. A booking holds PR, and DDL holds EX.
-inline constexpr std::string_view kSchemaLock = "schema";
+// A transaction's lock on a row: PR to read it, and EX to write it.
+inline std::string get_seat_lock_name(SeatId seat) { return "seat/" + std::to_string(seat); }
 
-// Readers hold PR, and a writer EX.
-inline std::string get_seat_lock_name(SeatId seat) {
-  return "seat/" + std::to_string(seat / kSeatsPerTrain) + "/" +
-         std::to_string(seat % kSeatsPerTrain);
-}
+// A server's lock on its cached copy of a page. It belongs to no transaction.
+inline std::string get_page_lock_name(PageId page) { return "page/" + std::to_string(page); }
 
-// The transaction lock, held in EX. It guards the booking's ticket row.
-inline std::string get_booking_lock_name(BookingId booking) {
-  return "tx/" + std::to_string(booking);
-}
-
-// Held in EX while a server runs. So a restarted server cannot overwrite its old log before that
-// is recovered. The prefix "@N/" makes node N the directory node, which saves the messages.
-inline std::string get_log_lock_name(interlock::NodeId node) {
-  return "@" + std::to_string(node) + "/log";
+// Held in EX while a server runs, and by whoever recovers its log. So a restarted server waits for
+// that recovery. The prefix "@N/" makes node N the directory node, which saves the messages.
+inline std::string get_log_lock_name(interlock::NodeId server) {
+  return "@" + std::to_string(server) + "/log";
 }
 
 }  // namespace ticketing

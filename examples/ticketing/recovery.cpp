@@ -1,166 +1,185 @@
 #include "ticketing/recovery.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "ticketing/lock_names.hpp"
+#include "ticketing/log.hpp"
+#include "ticketing/redo.hpp"
 
 namespace ticketing {
 namespace {
 
+using interlock::CompletionQueue;
+using interlock::Event;
+using interlock::LockId;
 using interlock::Mode;
-using interlock::Node;
+using interlock::NodeId;
+using interlock::StatusCode;
 
-// By index in kLogs.
-using LogRecords = std::map<std::size_t, LogRecord>;
+constexpr std::size_t kMaxConcurrentRebuildCount = 256;
+constexpr std::size_t kProvisionalUnrecoveredCount = 256;
+// The handler must not wait for a recovery, since that may be its own next task.
+constexpr interlock::RequestOptions kPageLockOptions = {.fail_if_retained = true};
 
-// Searches every log, because `owner` may have died while it recovered another server.
-LogRecords find_log_records(Node& node, interlock::Incarnation owner) {
-  const std::vector<LogRecord> rows = kLogs.read_all_rows(node);
-  LogRecords records;
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (rows[index].ticket.booking.id != kNoBooking && rows[index].owner == owner) {
-      records[index] = rows[index];
+class Recovery {
+ public:
+  Recovery(EventLoop& loop, NodeId server, const TestOptions& test_options)
+      : loop_(loop), server_(server), test_options_(test_options), logs_(loop) {}
+
+  Task<RecoveryResult> replay_log() {
+    co_await logs_.read_new_records();
+    reach_fault_point(FaultPoint::before_adoption, logs_.get_tickets(server_));
+    const std::optional<LockId> log_lock = co_await adopt_lock(get_log_lock_name(server_));
+    if (!log_lock) {
+      co_return result_;  // This incarnation never opened the log, and a later one has.
+    }
+    co_await logs_.read_new_records();
+    co_await rebuild_pages();
+    co_await truncate_log(loop_, server_, logs_.get_end_lsn(server_));
+    release_lock(*log_lock);
+    reach_fault_point(FaultPoint::before_recovery_completion, logs_.get_tickets(server_));
+    co_return result_;
+  }
+
+ private:
+  // The pages that no member has come first, since transactions may be waiting for them.
+  Task<> rebuild_pages() {
+    const std::vector<PageId> ids = list_changed_pages();
+    std::vector<PageId> held_ids;
+    const auto rebuild_free_page = [&](std::size_t index) -> Task<> {
+      const std::optional<LockId> lock = co_await adopt_lock(get_page_lock_name(ids[index]));
+      if (lock) {
+        co_await rebuild_page(ids[index], *lock);
+      } else {
+        held_ids.push_back(ids[index]);
+      }
+    };
+    co_await run_concurrently(ids.size(), kMaxConcurrentRebuildCount, rebuild_free_page);
+    const auto rebuild_held_page = [&](std::size_t index) -> Task<> {
+      const LockId lock = co_await take_lock(get_page_lock_name(held_ids[index]));
+      co_await rebuild_page(held_ids[index], lock);
+    };
+    co_await run_concurrently(held_ids.size(), kMaxConcurrentRebuildCount, rebuild_held_page);
+  }
+
+  // The most changed page is first.
+  std::vector<PageId> list_changed_pages() {
+    std::map<PageId, std::size_t> change_counts;
+    for (const Ticket& ticket : logs_.get_tickets(server_)) {
+      visit_pages(ticket.booking, [&](PageId id) { ++change_counts[id]; });
+      ++result_.replayed_record_count;
+    }
+    std::vector<PageId> ids;
+    ids.reserve(change_counts.size());
+    for (const auto& entry : change_counts) {
+      ids.push_back(entry.first);
+    }
+    std::ranges::stable_sort(ids, std::greater(), [&](PageId id) { return change_counts[id]; });
+    return ids;
+  }
+
+  // Under `lock`, each change that the page ever had is on the disk or in a log.
+  Task<> rebuild_page(PageId id, LockId lock) {
+    Page page;
+    Task<> page_read = loop_.read_disk(get_page_offset(id), page);
+    co_await logs_.read_new_records();
+    co_await page_read;
+    const Page old_page = page;
+    logs_.visit_tickets(id, [&](const Ticket& ticket) { redo_booking(ticket, id, page); });
+    result_.rebuilt_page_count += page != old_page;
+    co_await loop_.write_disk_durably(get_page_offset(id), page);
+    release_lock(lock);
+    logs_.visit_tickets(id, [&](const Ticket& ticket) {
+      test_options_.on_fault_point(FaultPoint::after_page_rebuild, ticket.booking, server_);
+    });
+  }
+
+  // Takes EX ahead of every waiter, and in place of a retained lock. Returns nothing if a member
+  // holds the name, and LockId::none if the handler needs no lock.
+  Task<std::optional<LockId>> adopt_lock(std::string name) {
+    const auto request = [&](CompletionQueue& queue, void* context) {
+      return queue.adopt_lock(nullptr, name, Mode::EX, context);
+    };
+    for (unsigned attempt_index = 0;; ++attempt_index) {
+      const Event event = co_await loop_.request_lock(request);
+      if (event.status == StatusCode::ok) {
+        co_return event.lock;
+      }
+      if (event.status == StatusCode::conflict) {
+        co_return std::nullopt;
+      }
+      if (event.retry_cause == interlock::RetryCause::limit && is_provisional()) {
+        co_return LockId::none;
+      }
+      co_await loop_.back_off(attempt_index);
     }
   }
-  return records;
-}
 
-std::map<std::string, Mode> list_locks(const LogRecords& records, const TestOptions& test_options) {
-  std::map<std::string, Mode> locks;
-  for (const auto& [index, record] : records) {
-    locks[get_log_lock_name(index / kSessionsPerServer)] = Mode::EX;
-    locks[get_booking_lock_name(record.ticket.booking.id)] = Mode::EX;
-    locks[std::string(kSeatTableLock)] = Mode::CW;
-    locks[std::string(kTicketTableLock)] = Mode::CW;
-    for (const SeatId seat : record.ticket.booking.get_seats()) {
-      if (!test_options.skips_row_locks) {
-        locks[get_seat_lock_name(seat)] = Mode::EX;
+  // After a long crash loop, a member joins without a lease, and may be refused every lock. The
+  // handler is the oldest member, so no other has a lock either.
+  bool is_provisional() {
+    const interlock::Node& node = loop_.get_node();
+    return !node.is_lease_valid() &&
+           node.get_membership().unrecovered.size() >= kProvisionalUnrecoveredCount;
+  }
+
+  // Takes EX from the member that holds the name, or adopts it if that member fails too.
+  Task<LockId> take_lock(std::string name) {
+    LockId lock = LockId::none;
+    const auto request_null_lock = [&](CompletionQueue& queue, void* context) {
+      return queue.request_lock(nullptr, name, Mode::NL, kPageLockOptions, context);
+    };
+    const auto request_conversion = [&](CompletionQueue& queue, void* context) {
+      return queue.request_conversion(lock, Mode::EX, kPageLockOptions, context);
+    };
+    for (;;) {
+      Event event = co_await loop_.request_lock(request_null_lock);
+      if (event.status == StatusCode::ok) {
+        lock = event.lock;
+        event = co_await loop_.request_lock(request_conversion);
+      }
+      if (event.status == StatusCode::ok) {
+        co_return lock;
+      }
+      release_lock(std::exchange(lock, LockId::none));
+      co_await loop_.back_off(0);
+      const std::optional<LockId> adopted_lock = co_await adopt_lock(name);
+      if (adopted_lock) {
+        co_return *adopted_lock;
       }
     }
   }
-  return locks;
-}
 
-// No log record names these locks, so neither this handler nor a successor writes under them.
-void release_unneeded_locks(Node& node, interlock::Incarnation fenced_server,
-                            const std::map<std::string, Mode>& needed_locks) {
-  require_ok(node.flush_disk());  // The fenced server clears its records without a flush.
-  for (const interlock::RetainedLock& lock :
-       require_value(node.list_retained_locks(fenced_server))) {
-    if (!needed_locks.contains(lock.name)) {
-      // After `conflict`, the lock becomes an orphan, which purge_schema_orphans() ends.
-      if (const interlock::Status status = node.release_retained_lock(fenced_server, lock.name);
-          status.get_code() != interlock::StatusCode::conflict) {
-        require_ok(status);
-      }
+  void release_lock(LockId lock) {
+    if (lock != LockId::none) {
+      exit_on_error(loop_.get_lock_queue().release(lock, {}, nullptr));
     }
   }
-}
 
-// An ordinary request would wait for this very recovery. adopt_lock() goes ahead of every waiter.
-void adopt_locks(Node& node, interlock::Transaction& transaction,
-                 const std::map<std::string, Mode>& locks) {
-  interlock::CompletionQueue queue = require_value(node.create_queue());
-  for (const auto& [name, mode] : locks) {
-    require_value(queue.adopt_lock(&transaction, name, mode, nullptr));
-  }
-  for (std::size_t granted_count = 0; granted_count < locks.size();) {
-    interlock::Event event;
-    if (queue.poll({&event, 1}, std::chrono::seconds(1)) == 0) {
-      continue;
+  void reach_fault_point(FaultPoint point, const std::deque<Ticket>& tickets) const {
+    for (const Ticket& ticket : tickets) {
+      test_options_.on_fault_point(point, ticket.booking, server_);
     }
-    if (event.type == interlock::EventType::failed) {
-      throw StatusError({event.status, "adopt_lock ended with " +
-                                           std::string(get_status_code_name(event.status))});
-    }
-    granted_count += event.type == interlock::EventType::granted;
   }
-}
 
-// Once the fenced server's recovery is complete, nobody looks for its records again. So they must
-// first pass to this server, whose own recovery then covers them, as its locks cover their rows.
-void take_over_records(Node& node, const LogRecords& records) {
-  for (const auto& [index, record] : records) {
-    kLogs.write_row(node, index, {.ticket = record.ticket, .owner = node.get_incarnation()});
-  }
-  require_ok(node.flush_disk());
-}
-
-// Returns true if it finished the booking, and false if it undid it. A buyer is only confirmed
-// once all seats are written, so no confirmed booking is undone. Repeating it changes nothing.
-bool repair_booking(Node& node, const Ticket& ticket) {
-  const Booking& booking = ticket.booking;
-  std::vector<SeatId> written_seats;
-  std::copy_if(booking.get_seats().begin(), booking.get_seats().end(),
-               std::back_inserter(written_seats),
-               [&](SeatId seat) { return kSeats.read_row(node, seat) == booking.id; });
-  if (written_seats.size() == booking.seat_count) {
-    kTickets.write_row(node, booking.id, ticket);
-    return true;
-  }
-  for (const SeatId seat : written_seats) {
-    kSeats.write_row(node, seat, kNoBooking);
-  }
-  kTickets.write_row(node, booking.id, {});  // A power loss can keep a ticket and lose a seat.
-  return false;
-}
-
-RecoveryResult repair_bookings(Node& node, const LogRecords& records) {
-  RecoveryResult result;
-  for (const auto& [index, record] : records) {
-    ++(repair_booking(node, record.ticket) ? result.finished_count : result.undone_count);
-  }
-  require_ok(node.flush_disk());
-  for (const auto& [index, record] : records) {
-    kLogs.write_row(node, index, {});
-  }
-  require_ok(node.flush_disk());
-  return result;
-}
+  EventLoop& loop_;
+  const NodeId server_;
+  const TestOptions& test_options_;
+  LogReader logs_;
+  RecoveryResult result_;
+};
 
 }  // namespace
 
-RecoveryResult recover_server(Node& node, interlock::Incarnation fenced_server,
-                              const TestOptions& test_options) {
-  interlock::Transaction transaction = require_value(node.begin_transaction({.label = "recovery"}));
+Task<RecoveryResult> recover_server(EventLoop& loop, interlock::Incarnation fenced_server,
+                                    const TestOptions& test_options) {
   RecoveryResult result;
-  run_critical_section([&] {
-    const LogRecords records = find_log_records(node, fenced_server);
-    const auto reach_fault_point = [&](FaultPoint point) {
-      for (const auto& [index, record] : records) {
-        test_options.on_fault_point(point, record);
-      }
-    };
-    const std::map<std::string, Mode> locks = list_locks(records, test_options);
-    retry_transaction([&] { release_unneeded_locks(node, fenced_server, locks); });
-    reach_fault_point(FaultPoint::before_adoption);
-    try {
-      adopt_locks(node, transaction, locks);
-    } catch (const StatusError& error) {
-      if (error.get_code() != interlock::StatusCode::retryable) {
-        throw;
-      }
-      result = repair_bookings(node, records);  // Under the retained locks.
-      return require_ok(node.complete_recovery(fenced_server));
-    }
-    take_over_records(node, records);
-    reach_fault_point(FaultPoint::before_recovery_completion);
-    // From here on, only the adopted rows wait for the repair.
-    require_ok(node.complete_recovery(fenced_server));
-    reach_fault_point(FaultPoint::after_recovery_completion);
-    result = repair_bookings(node, records);
-  });
-  return result;
-}
-
-void purge_schema_orphans(Node& node) {
-  retry_transaction([&] {
-    // The next rebuild may need this thread as its recovery handler, and ends with another call.
-    if (!node.get_membership().is_rebuilding) {
-      require_value(node.purge_orphans({.name = kSchemaLock}));
-    }
-  });
+  if (fenced_server.node < kMaxServerCount) {
+    Recovery recovery(loop, fenced_server.node, test_options);
+    result = co_await recovery.replay_log();
+  }
+  exit_on_error(loop.get_node().complete_recovery(fenced_server));
+  co_return result;
 }
 
 }  // namespace ticketing

@@ -1,23 +1,21 @@
-// The recovery handler: finishes or undoes the half-written bookings of a fenced server.
+// The recovery handler. It redoes what a failed server has committed, and never needs an undo.
 #pragma once
 
-#include "ticketing/storage.hpp"
-#include "ticketing/test_options.hpp"
+#include "ticketing/options.hpp"
 
 namespace ticketing {
 
 struct RecoveryResult {
-  unsigned finished_count = 0;
-  unsigned undone_count = 0;
+  unsigned replayed_record_count = 0;
+  unsigned rebuilt_page_count = 0;  // Those that lacked a committed change on the disk.
 };
 
-// Handles `recovery_requested` for `fenced_server`. It may be interrupted at any instruction, by a
-// crash or by StatusError with `fenced`; the next handler then continues from the logs.
-RecoveryResult recover_server(interlock::Node& node, interlock::Incarnation fenced_server,
-                              const TestOptions& test_options);
-
-// A failed server's persistent locks on a schema that it mastered itself cannot be listed or
-// released, so its recovery leaves them as orphans. Call it after each rebuild.
-void purge_schema_orphans(interlock::Node& node);
+// Handles `recovery_requested`: writes each page that the log of `fenced_server` changes, empties
+// that log, and calls complete_recovery(). Until then, the server's retained locks hide the rest.
+//
+// Every step can be repeated, and a page is rebuilt from all logs. So the same steps cover several
+// failed servers, a failed handler and a cold start. One recovery runs at a time.
+Task<RecoveryResult> recover_server(EventLoop& loop, interlock::Incarnation fenced_server,
+                                    const TestOptions& test_options);
 
 }  // namespace ticketing

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "ticketing/test_options.hpp"
+#include "ticketing/options.hpp"
 
 namespace ticketing {
 
@@ -11,7 +11,7 @@ struct ServerOptions {
   std::filesystem::path config_file;
   interlock::NodeId node = 0;
   int socket = -1;  // See messages.hpp.
-  TestOptions test_options;
+  DatabaseOptions database;
 };
 
 // Returns when the buyers have shut down the socket, or when the server cannot join.

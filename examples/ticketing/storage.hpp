@@ -1,22 +1,26 @@
-// The tables on the shared disk. A new disk reads as zeros, which is an empty database.
+// The layout of the shared disk: the logs, and then the pages of the tables. A new disk reads as
+// zeros, which is an empty database.
 #pragma once
 
 #include <array>
 #include <bit>
-#include <interlock/interlock.hpp>
-#include <vector>
-
-#include "ticketing/error.hpp"
+#include <cstring>
+#include <interlock/types.hpp>
+#include <span>
 
 namespace ticketing {
 
 using BookingId = std::uint32_t;  // Chosen by the buyer, and never reused.
-using SeatId = std::uint32_t;     // train * kSeatsPerTrain + seat
+using SeatId = std::uint32_t;
+using PageId = std::uint32_t;
+// Log sequence number: the index of a record in its server's log. It never decreases.
+using Lsn = std::uint64_t;
+// Of two bookings that lock the same row, the later one has the higher number.
+using CommitNumber = std::uint64_t;
 
+inline constexpr interlock::NodeId kMaxServerCount = 16;
 inline constexpr BookingId kNoBooking = 0;
-inline constexpr std::size_t kSeatsPerTrain = 1000;
 inline constexpr std::size_t kMaxSeatsPerBooking = 4;
-inline constexpr std::size_t kSessionsPerServer = 4;
 
 struct Booking {
   BookingId id = kNoBooking;
@@ -27,56 +31,90 @@ struct Booking {
   bool operator==(const Booking&) const = default;
 };
 
+// Each row has the commit number of its last change, which makes redo idempotent.
 struct Ticket {
   Booking booking;
   std::uint64_t schema_version = 0;
+  CommitNumber commit_number = 0;
 };
 
-// Declares that `owner` may be writing the rows of `ticket`, and holds their locks.
-struct alignas(64) LogRecord {
-  Ticket ticket;
-  interlock::Incarnation owner;
-  std::array<char, 24> padding{};
+struct Seat {
+  BookingId booking = kNoBooking;
+  std::uint32_t padding = 0;
+  CommitNumber commit_number = 0;
 };
 
-// An array of rows on the disk. No row crosses a sector boundary, so each write is atomic.
-// The methods throw StatusError.
+inline constexpr std::size_t kPageSize = 8192;
+using Page = std::array<std::byte, kPageSize>;
+
+// A page starts with its version, in place of a row. The version rises with each change.
+inline CommitNumber get_page_version(const Page& page) {
+  CommitNumber version = 0;
+  std::memcpy(&version, page.data(), sizeof(version));
+  return version;
+}
+
+inline void set_page_version(Page& page, CommitNumber version) {
+  std::memcpy(page.data(), &version, sizeof(version));
+}
+
+// Has every second page from `first_page` on, so that two tables grow with the disk. No row crosses
+// a sector boundary, so a torn page consists of whole old and new rows, which redo repairs.
 template <typename Row>
 struct Table {
-  static_assert(std::has_single_bit(sizeof(Row)) && sizeof(Row) <= 512);
+  static constexpr std::size_t kRowSize = std::bit_ceil(sizeof(Row));
+  static constexpr std::size_t kRowsPerPage = kPageSize / kRowSize - 1;
+  static_assert(kRowSize <= 512);
 
-  std::uint64_t offset;
-  std::size_t row_count;
+  PageId first_page;
 
-  Row read_row(interlock::Node& node, std::size_t index) const {
-    Row row{};
-    require_ok(node.read_disk(get_offset(index), std::as_writable_bytes(std::span(&row, 1))));
+  constexpr PageId get_page_id(std::size_t index) const {
+    return first_page + 2 * (index / kRowsPerPage);
+  }
+
+  static std::size_t get_row_offset(std::size_t index) {
+    return (1 + index % kRowsPerPage) * kRowSize;
+  }
+
+  // `page` is that of get_page_id(index).
+  static Row read_row(const Page& page, std::size_t index) {
+    Row row;
+    std::memcpy(&row, &page[get_row_offset(index)], sizeof(Row));
     return row;
   }
 
-  std::vector<Row> read_all_rows(interlock::Node& node) const {
-    std::vector<Row> rows(row_count);
-    require_ok(node.read_disk(offset, std::as_writable_bytes(std::span(rows))));
-    return rows;
+  static void write_row(Page& page, std::size_t index, const Row& row) {
+    std::memcpy(&page[get_row_offset(index)], &row, sizeof(Row));
   }
-
-  // Other servers see the row on return. It survives a power loss after Node::flush_disk().
-  void write_row(interlock::Node& node, std::size_t index, const Row& row) const {
-    require_ok(node.write_disk(get_offset(index), std::as_bytes(std::span(&row, 1)),
-                               /*is_durable=*/false));
-  }
-
-  std::uint64_t get_offset(std::size_t index) const { return offset + index * sizeof(Row); }
 };
 
-inline constexpr std::uint64_t kMebibyte = 1 << 20;
+inline constexpr Table<std::uint64_t> kSchemaVersion{0};  // Has one row.
+inline constexpr Table<Seat> kSeats{1};                   // Indexed by SeatId. A page is a train.
+inline constexpr Table<Ticket> kTickets{2};               // Indexed by BookingId.
 
-inline constexpr Table<std::uint64_t> kSchemaVersion{0, 1};
-// Each server's log has one row per session: index = node * kSessionsPerServer + session.
-inline constexpr Table<LogRecord> kLogs{kMebibyte, interlock::kMaxNodeCount* kSessionsPerServer};
-// Indexed by SeatId: the booking that owns the seat.
-inline constexpr Table<BookingId> kSeats{2 * kMebibyte, 500 * kSeatsPerTrain};
-// Indexed by BookingId.
-inline constexpr Table<Ticket> kTickets{8 * kMebibyte, 400'000};
+// The redo record of a committed booking.
+struct LogRecord {
+  std::uint64_t checksum = 0;  // Of the other fields.
+  Lsn lsn = 0;
+  Ticket ticket;
+};
+
+// A log is a ring of records. Its header is the LSN of the first record that a page on the disk may
+// lack, and it ends at the first record with a wrong LSN or checksum.
+inline constexpr std::size_t kLogCapacity = 1 << 17;
+inline constexpr std::uint64_t kLogHeaderSize = 4096;
+
+constexpr std::uint64_t get_log_header_offset(interlock::NodeId server) {
+  return server * kLogHeaderSize;
+}
+
+constexpr std::uint64_t get_record_offset(interlock::NodeId server, Lsn lsn) {
+  return get_log_header_offset(kMaxServerCount) +
+         (server * kLogCapacity + lsn % kLogCapacity) * sizeof(LogRecord);
+}
+
+constexpr std::uint64_t get_page_offset(PageId page) {
+  return get_record_offset(kMaxServerCount, 0) + std::uint64_t{page} * kPageSize;
+}
 
 }  // namespace ticketing

@@ -6,9 +6,11 @@ interlock_add_component(bench_input
 interlock_add_component(bench
   SOURCES backends/connection_set.cpp backends/echo_backend.cpp backends/interlock_backend.cpp
           backends/sockets.cpp backends/spin_policy.cpp backends/valkey_backend.cpp
-          backends/valkey_server.cpp benchmark.cpp config_settings.cpp exchange.cpp
+          backends/valkey_server.cpp benchmark.cpp booking/booking_run.cpp
+          booking/booking_server.cpp booking/buyers.cpp booking/order_generator.cpp
+          config_settings.cpp exchange.cpp
           history_check.cpp host_run.cpp interruption.cpp load_run.cpp local_run.cpp meter.cpp
-          network_faults.cpp page_cache.cpp
+          local_services.cpp network_faults.cpp page_cache.cpp
           plan.cpp plan_file.cpp process_usage.cpp recovery_tracker.cpp report.cpp run_state.cpp
           sessions/api_client.cpp sessions/blocking_session.cpp sessions/dispatcher.cpp
           sessions/executor.cpp sessions/session_memory.cpp sessions/session_pool.cpp
@@ -20,7 +22,8 @@ interlock_add_component(bench
           workloads/resident_locks.cpp
           workloads/ticketing.cpp workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history
-            interlock_runtime interlock_server nlohmann_json::nlohmann_json PkgConfig::hiredis)
+            interlock_ticketing_cluster interlock_runtime interlock_server
+            nlohmann_json::nlohmann_json PkgConfig::hiredis)
 
 interlock_add_subcommand_program(bench SOURCES bench_command.cpp LIBRARIES interlock_bench)
 

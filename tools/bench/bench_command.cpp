@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "bench/benchmark.hpp"
+#include "bench/booking/booking_run.hpp"
 #include "bench/fault.hpp"
 #include "cli/command.hpp"
 
@@ -52,13 +53,15 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->excludes("--workload");
   add_number(command, "--nodes", options.node_count, 1, kMaxNodeCount, "Node processes (8)");
   add_number(command, "--rate", options.request_rate, 1, bench::kMaxRequestRate,
-             "Requests per second of an open loop (300000; national: 1500000)");
+             "Requests per second of an open loop (300000; national: 1500000), or "
+             "bookings per second of durable-booking (a closed loop)");
   command
       .add_option("--rate-change", options.rate_changes,
                   "Start a phase with this rate, SECONDS after the start of the measured window")
       ->type_name("RATE@SECONDS");
   add_number(command, "--sessions", options.session_count, 1, 4e6,
-             "Sessions in the cluster (40000; national: 80000; rows: 128 per node; hot-row: 64)");
+             "Sessions in the cluster (40000; national: 80000; rows: 128 per node; hot-row: 64; "
+             "durable-booking: 640)");
   command
       .add_option("--session-model", options.session_model,
                   fmt::format("How each node runs its sessions: {} (queue)",
@@ -68,8 +71,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
   add_number(command, "--workers", options.worker_count, 1, bench::kMaxWorkerCount,
              "Threads per node of the session model workers (4)");
   add_number(command, "--resources", options.resource_count, 1, 1e9,
-             "Seats, rows, warehouses or cached locks (2000000; national: 64000000; thrashing: "
-             "30000; tpcc: 400)");
+             "Seats, rows, warehouses, trains or cached locks (2000000; national: 64000000; "
+             "thrashing: 30000; tpcc: 400; durable-booking: 8192)");
   add_number(command, "--regions", options.region_count, 1, 1e6,
              "Equal groups of trains, each with its own hot trains and fare updates (1)");
   command
@@ -161,7 +164,38 @@ void add_run_options(CLI::App& command, bench::Options& options) {
   config->needs("--id");
 }
 
-int run_bench(const bench::Options& options, bool is_json) {
+constexpr const char* kBookingGroup = "Options of durable-booking";
+constexpr std::array<std::string_view, 13> kSharedBookingOptions{
+    "--workload",      "--nodes",    "--rate",   "--sessions", "--resources",
+    "--round-trip-us", "--duration", "--warmup", "--seed",     "--voters",
+    "--fault",         "--set",      "--json"};
+
+void add_booking_options(CLI::App& command, bench::Options& options) {
+  command
+      .add_flag("--skip-row-locks", options.skips_row_locks,
+                "Take no seat locks, so the audit fails")
+      ->group(kBookingGroup);
+  command.add_flag("--skip-recovery", options.skips_recovery, "Replay no log, so the audit fails")
+      ->group(kBookingGroup);
+}
+
+Status validate_booking_options(const CLI::App& command, const bench::Options& options) {
+  const bool is_booking = options.workload == bench::WorkloadKind::durable_booking;
+  for (const CLI::Option* option : command.parse_order()) {
+    if (is_booking != (option->get_group() == kBookingGroup) &&
+        std::ranges::count(kSharedBookingOptions, option->get_name()) == 0) {
+      return {StatusCode::invalid_argument,
+              fmt::format("{} {} --workload durable-booking", option->get_name(),
+                          is_booking ? "does not apply to" : "needs")};
+    }
+  }
+  return {};
+}
+
+int run_bench(const CLI::App& command, const bench::Options& options, bool is_json) {
+  if (const Status status = validate_booking_options(command, options); !status.is_ok()) {
+    return report_status(status);
+  }
   if (options.workload == bench::WorkloadKind::trace && options.trace_file.empty()) {
     return report_status({StatusCode::invalid_argument, "--workload or --trace is required"});
   }
@@ -185,11 +219,13 @@ CommandRunner define_bench_command(CLI::App& command) {
   add_backend_options(command, *options);
   add_run_options(command, *options);
   add_json_flag(command, *is_json);
-  return [options, is_json] { return run_bench(*options, *is_json); };
+  add_booking_options(command, *options);
+  return [&command, options, is_json] { return run_bench(command, *options, *is_json); };
 }
 
-template <auto RunProcess>
-CommandRunner define_process_command(CLI::App& command) {
+using ProcessBody = std::function<Status(const std::filesystem::path&, NodeId, int)>;
+
+CommandRunner define_process_command(CLI::App& command, const ProcessBody& run_process) {
   struct Arguments {
     std::filesystem::path path;
     NodeId node = 0;
@@ -200,9 +236,23 @@ CommandRunner define_process_command(CLI::App& command) {
   command.add_option("path", arguments->path)->required();
   command.add_option("node", arguments->node)->required();
   command.add_option("descriptor", arguments->state_descriptor)->required();
-  return [arguments] {
-    return report_status(RunProcess(arguments->path, arguments->node, arguments->state_descriptor));
+  return [arguments, run_process] {
+    return report_status(
+        run_process(arguments->path, arguments->node, arguments->state_descriptor));
   };
+}
+
+template <auto RunProcess>
+CommandRunner define_process_command(CLI::App& command) {
+  return define_process_command(command, RunProcess);
+}
+
+CommandRunner define_booking_server_command(CLI::App& command) {
+  auto socket = std::make_shared<int>();
+  command.add_option("--socket", *socket)->required();
+  return define_process_command(command, [socket](const auto& path, NodeId node, int descriptor) {
+    return bench::run_booking_server(path, node, descriptor, *socket);
+  });
 }
 
 CommandRunner define_sessions_command(CLI::App& command) {
@@ -219,6 +269,9 @@ const CommandRegistration kWorkerRegistration("bench-worker", "Run one node of `
                                               define_process_command<bench::run_worker_process>);
 const CommandRegistration kNodeRegistration("bench-node", "Run a node with network faults",
                                             define_process_command<bench::run_node_process>);
+const CommandRegistration kBookingServerRegistration(bench::kBookingServerCommand,
+                                                     "Run one server of durable-booking",
+                                                     define_booking_server_command);
 const CommandRegistration kSessionsRegistration("bench-sessions",
                                                 "Run the session processes of one node",
                                                 define_sessions_command);

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "bench/booking/booking_run.hpp"
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
 #include "bench/report.hpp"
@@ -12,6 +13,9 @@ namespace interlock::bench {
 namespace {
 
 nlohmann::json run_plan(const Plan& plan) {
+  if (plan.options.workload == WorkloadKind::durable_booking) {
+    return run_durable_booking(plan);
+  }
   std::filesystem::create_directories(plan.history_directory);
   return make_report(plan,
                      plan.is_across_hosts() ? run_across_hosts(plan) : run_local_cluster(plan));

@@ -19,12 +19,12 @@ toml::table parse_value(std::string_view text) {
   }
 }
 
-void apply_setting(toml::table& document, std::string_view setting) {
+void apply_setting(toml::table& document, std::string_view setting, bool allows_disk) {
   std::string_view value = setting;
   std::string_view key = take_prefix(value, '=');
   const std::string_view table_name = take_prefix(key, '.');
   toml::table* table = document[table_name].as_table();
-  if (table == nullptr || table_name == "disk" || key.empty() || value.empty()) {
+  if (table == nullptr || (table_name == "disk" && !allows_disk) || key.empty() || value.empty()) {
     require_ok(make_usage_error(
         "--set {}: expected TABLE.KEY=VALUE for the table policy, limits or timing",
         quote_text(setting)));
@@ -36,10 +36,14 @@ void apply_setting(toml::table& document, std::string_view setting) {
 }  // namespace
 
 void apply_config_settings(const std::filesystem::path& config_file,
-                           const std::vector<std::string>& settings) {
+                           const std::vector<std::string>& own_settings,
+                           const std::vector<std::string>& user_settings) {
   toml::table document = toml::parse_file(config_file.native());
-  for (const std::string& setting : settings) {
-    apply_setting(document, setting);
+  for (const std::string& setting : own_settings) {
+    apply_setting(document, setting, /*allows_disk=*/true);
+  }
+  for (const std::string& setting : user_settings) {
+    apply_setting(document, setting, /*allows_disk=*/false);
   }
   std::ofstream(config_file) << document << '\n';
   if (const Result<ClusterConfig> config = load_config(config_file); !config.is_ok()) {

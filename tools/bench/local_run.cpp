@@ -4,18 +4,14 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <map>
 #include <thread>
 
 #include "bench/clock.hpp"
-#include "bench/config_settings.hpp"
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
+#include "bench/local_services.hpp"
 #include "bench/outcome.hpp"
-#include "bench/slow_faults.hpp"
-#include "cluster/local_cluster.hpp"
 #include "history/history_writer.hpp"
-#include "posix/files.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -40,10 +36,11 @@ std::optional<history::FaultAction> get_recorded_action(FaultAction action) {
 
 class Coordinator {
  public:
-  Coordinator(const Plan& plan, std::vector<ChildProcess>& voters)
+  Coordinator(const Plan& plan, std::optional<LocalStorage>& storage)
       : plan_(plan),
-        voters_(voters),
+        storage_(storage),
         workers_(plan.node_count),
+        faults_(plan, *state_, std::bind_front(&Coordinator::poll_until, this)),
         tracker_(plan.node_count, *state_),
         fault_history_(
             take_value(history::HistoryWriter::create_for_faults(plan.history_directory))) {}
@@ -62,7 +59,7 @@ class Coordinator {
       std::this_thread::sleep_until(origin + fault.offset);
       inject_fault(fault);
     }
-    await_operator_command();
+    faults_.await_operator_command();
     const MonotonicTime recovery_deadline =
         read_clock() + kRecoveryTimeout + plan_.get_recovery_handler_time();
     poll_until(
@@ -70,7 +67,7 @@ class Coordinator {
     state_->is_recovering = false;
     ++state_->version;
     poll_until([&] { return read_clock() > origin + plan_.load_end; });
-    starvations_.clear();
+    faults_.end_starvations();
     poll_until([&] { return are_active_nodes(&NodeControl::is_drained); });
     stop_workers();
 
@@ -126,7 +123,7 @@ class Coordinator {
       }
       if (exit_status) {
         worker.reset();
-        starvations_.erase(node);
+        faults_.end_starvation(node);
         killed_nodes_ &= ~get_node_bit(node);
         state_->controls[node].incarnation_number = 0;
         ++state_->version;
@@ -180,24 +177,11 @@ class Coordinator {
     const MonotonicTime now = read_clock();
     tracker_.add_fault(fault, now);
     visit_nodes(fault.nodes, [&](NodeId node) { inject_node_fault(fault, node, now); });
-    visit_nodes(fault.voters, [&](NodeId voter) { inject_voter_fault(fault.action, voter); });
+    // The history has no record of these, so the checker accepts no eviction or loss that follows.
+    visit_nodes(fault.voters,
+                [&](NodeId voter) { storage_->inject_voter_fault(fault.action, voter); });
     ++state_->version;
     reap_workers();
-  }
-
-  // The history has no record of it, so the checker accepts no eviction or loss that follows.
-  void inject_voter_fault(FaultAction action, std::size_t voter_id) {
-    ChildProcess& voter = voters_.at(voter_id);
-    if (action == FaultAction::pause_voter || action == FaultAction::resume_voter) {
-      voter.send_signal(action == FaultAction::pause_voter ? SIGSTOP : SIGCONT);
-      return;
-    }
-    voter.send_signal(SIGKILL);
-    if (action == FaultAction::restart_voter) {
-      voter.wait_for_exit(kFinishTimeout);
-      voter = take_value(start_voter(plan_.config_file, voter_id,
-                                     plan_.get_log_file(fmt::format("voter-{}", voter_id))));
-    }
   }
 
   void inject_node_fault(const Fault& fault, NodeId node, MonotonicTime now) {
@@ -223,48 +207,11 @@ class Coordinator {
       case FaultAction::pause:
       case FaultAction::resume:
         return set_paused(node, fault.action == FaultAction::pause, now);
-      case FaultAction::isolate:
-        return set_links_blocked(node, get_all_nodes(plan_.node_count) & ~fault.nodes, true);
-      case FaultAction::heal:
-        control.should_drop_packets = false;
-        if (starvations_.erase(node) != 0) {
+      default:
+        if (fault.action == FaultAction::heal && faults_.end_starvation(node)) {
           fault_history_.record_fault(now, history::FaultAction::resume, node);
         }
-        return set_links_blocked(node, get_all_nodes(plan_.node_count), false);
-      case FaultAction::starve:
-        if (workers_[node]) {
-          starvations_.try_emplace(node, get_node_process(node), node);
-        }
-        return;
-      case FaultAction::drop:
-        control.should_drop_packets = true;
-        return;
-      case FaultAction::drain:
-      case FaultAction::undrain:
-        return start_operator_command(fault.action, node);
-      case FaultAction::kill_voter:
-      case FaultAction::restart_voter:
-      case FaultAction::pause_voter:
-      case FaultAction::resume_voter:
-        return;
-    }
-  }
-
-  // Waits for the previous command first, so that they take effect in order.
-  void start_operator_command(FaultAction action, NodeId node) {
-    await_operator_command();
-    operator_command_ = take_value(
-        ChildProcess::spawn({{posix::get_executable_directory() / "interlock",
-                              std::string(kFaultActionNames.at(static_cast<std::size_t>(action))),
-                              std::to_string(node), "--no-wait", "--config", plan_.config_file},
-                             plan_.get_log_file("operator")}));
-  }
-
-  void await_operator_command() {
-    poll_until([this] { return !operator_command_ || !operator_command_->is_running(); });
-    if (operator_command_ && operator_command_->wait_for_exit(0s) != 0) {
-      throw Failure("a drain or undrain failed; its log ends with:\n" +
-                    read_log_tail(plan_.get_log_file("operator")));
+        return faults_.inject_fault(fault, node, workers_[node] ? get_node_process(node) : 0);
     }
   }
 
@@ -286,15 +233,6 @@ class Coordinator {
     }
   }
 
-  void set_links_blocked(NodeId node, NodeMask peers, bool is_blocked) {
-    const auto update_mask = [&](NodeId owner, NodeMask bits) {
-      std::atomic<NodeMask>& mask = state_->controls[owner].blocked_peers;
-      mask = is_blocked ? mask | bits : mask & ~bits;
-    };
-    update_mask(node, peers);
-    visit_nodes(peers, [&](NodeId peer) { update_mask(peer, get_node_bit(node)); });
-  }
-
   // Once their histories are closed, the workers are killed: leaving one by one would take a
   // rebuild each.
   void stop_workers() {
@@ -313,13 +251,12 @@ class Coordinator {
   }
 
   const Plan& plan_;
-  std::vector<ChildProcess>& voters_;
+  std::optional<LocalStorage>& storage_;
   SharedRunState state_;
   std::vector<std::optional<ChildProcess>> workers_;
   NodeMask killed_nodes_ = 0;      // Signalled, and not yet reaped.
   NodeMask restarting_nodes_ = 0;  // To start once their previous process has ended.
-  std::map<NodeId, CpuStarvation> starvations_;
-  std::optional<ChildProcess> operator_command_;
+  EnvironmentFaults faults_;
   RecoveryTracker tracker_;
   history::HistoryWriter fault_history_;
 };
@@ -327,32 +264,18 @@ class Coordinator {
 }  // namespace
 
 Outcome run_local_cluster(const Plan& plan) {
-  std::optional<ClusterConfig> config;
-  std::optional<ChildProcess> disk;
-  std::vector<ChildProcess> voters;
+  std::optional<LocalStorage> storage;
   if (plan.options.backend == BackendKind::interlock) {
-    config = take_value(prepare_local_cluster(plan.config_file.parent_path(), plan.node_count,
-                                              plan.options.voter_count));
+    std::vector<std::string> settings;
     if (plan.has_session_processes() && plan.options.recovery_handler_ms) {
-      apply_config_settings(plan.config_file, {"sessions.has_recovery_handler=true"});
+      settings.emplace_back("sessions.has_recovery_handler=true");
     }
-    apply_config_settings(plan.config_file, plan.options.config_settings);
-  }
-  if (config && config->has_voters()) {
-    voters = take_value(start_voters(plan.config_file, plan.work_directory));
-  } else if (config) {
-    Result<ChildProcess> process = start_disk(plan.config_file, plan.get_log_file("disk"));
-    if (!process.is_ok()) {
-      throw Failure(fmt::format("{}:\n{}", process.get_status().get_message(),
-                                read_log_tail(plan.get_log_file("disk"))));
-    }
-    disk = *std::move(process);
+    storage.emplace(plan, settings);
   }
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  Coordinator coordinator(plan, voters);
+  Coordinator coordinator(plan, storage);
   Outcome outcome = coordinator.run_workers();
-  disk.reset();
-  voters.clear();
+  storage.reset();
   // The next run may need the IDs of the session processes, which die with their workers.
   for (const MonotonicTime deadline = read_clock() + kFinishTimeout;
        plan.has_session_processes() && read_clock() < deadline;) {

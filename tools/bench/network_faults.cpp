@@ -3,7 +3,6 @@
 #include "bench/benchmark.hpp"
 #include "bench/clock.hpp"
 #include "bench/slow_faults.hpp"
-#include "posix/periodic_thread.hpp"
 #include "runtime/fault_injection.hpp"
 #include "server/node_server.hpp"
 
@@ -38,24 +37,27 @@ bool wait_until_connected(const RunState& state, NodeId node) {
   return true;
 }
 
+void NetworkFaultThread::set_node(Node* node) {
+  NodeControl& control = state_.controls.at(node_id_);
+  if (node == nullptr) {
+    thread_.reset();
+    wait_until_connected(state_, node_id_);
+    return;
+  }
+  set_send_delay(*node, control.send_delay);
+  thread_.emplace("bench-faults",
+                  [faults = NetworkFaults(*node, control)](const std::stop_token&) mutable {
+                    faults.apply_faults(read_clock());
+                    return read_clock() + kControlPollInterval;
+                  });
+}
+
 Status run_node_process(const std::filesystem::path& config_file, NodeId node_id,
                         int state_descriptor) try {
   const SharedRunState state(state_descriptor);
-  std::optional<posix::PeriodicThread> fault_thread;
-  return server::run_node_server(config_file, node_id, [&](Node* node) {
-    if (node == nullptr) {
-      fault_thread.reset();
-      wait_until_connected(*state, node_id);
-      return;
-    }
-    set_send_delay(*node, state->controls.at(node_id).send_delay);
-    fault_thread.emplace("bench-faults",
-                         [faults = NetworkFaults(*node, state->controls.at(node_id))](
-                             const std::stop_token&) mutable {
-                           faults.apply_faults(read_clock());
-                           return read_clock() + kControlPollInterval;
-                         });
-  });
+  NetworkFaultThread fault_thread(*state, node_id);
+  return server::run_node_server(config_file, node_id,
+                                 [&](Node* node) { fault_thread.set_node(node); });
 } catch (const std::exception& error) {
   return {StatusCode::io_error, error.what()};
 }

@@ -25,13 +25,13 @@ enum class WorkloadKind : std::uint8_t {
   tpcc,
   index_build,
   national,
+  durable_booking,
   trace,
 };
-inline constexpr std::array<std::string_view, 16> kWorkloadNames{
-    "ticketing",  "affinity",          "rows",       "hot-row",
-    "hot-table",  "deadlocks",         "long-cycle", "many-cycles",
-    "long-queue", "large-transaction", "thrashing",  "flash-sale",
-    "tpcc",       "index-build",       "national",   "trace"};
+inline constexpr std::array<std::string_view, 17> kWorkloadNames{
+    "ticketing",  "affinity",    "rows",       "hot-row",           "hot-table", "deadlocks",
+    "long-cycle", "many-cycles", "long-queue", "large-transaction", "thrashing", "flash-sale",
+    "tpcc",       "index-build", "national",   "durable-booking",   "trace"};
 
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};
@@ -75,6 +75,10 @@ struct Options {
   std::uint64_t seed = 1;
   std::vector<std::string> faults;  // ACTION:NODES@SECONDS[/PERIOD].
   std::optional<double> recovery_handler_ms;
+
+  // For durable-booking. Each must make its audit fail.
+  bool skips_row_locks = false;
+  bool skips_recovery = false;
 
   std::filesystem::path history_directory;
   std::optional<double> check_fraction;

@@ -16,6 +16,7 @@
 #include "bench/workloads/workloads.hpp"
 #include "config/cluster_config.hpp"
 #include "posix/files.hpp"
+#include "ticketing/storage.hpp"
 
 namespace interlock::bench {
 namespace {
@@ -32,6 +33,10 @@ constexpr std::uint32_t kDefaultBlockingSessionsPerNode = 5000;
 constexpr std::uint32_t kDefaultWorkerCount = 4;
 constexpr std::uint32_t kDefaultResourceCount = 2'000'000;
 constexpr std::uint32_t kDefaultThrashingResourceCount = 30'000;
+constexpr std::uint32_t kBookingSessionCount = 640;
+constexpr std::uint32_t kBookingTrainCount = 8192;
+constexpr std::uint32_t kMaxBookingTrainCount = 500'000;
+constexpr double kMaxBookingSeconds = 120;  // The audit keeps every confirmation in memory.
 constexpr std::size_t kMaxFaultCount = 20'000;
 constexpr Duration kMinTimelineInterval = 100ms;
 constexpr double kMinCheckFraction = 0.05;
@@ -104,6 +109,18 @@ void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   if (is_large_deadlock(options.workload)) {
     plan_large_deadlock(plan);
   }
+}
+
+void plan_durable_booking(Plan& plan) {
+  const Options& options = plan.options;
+  plan.session_count = options.session_count.value_or(kBookingSessionCount);
+  plan.resource_count = options.resource_count.value_or(kBookingTrainCount);
+  plan.offered_rate = options.request_rate.value_or(0);
+  require_usage(plan.node_count <= ticketing::kMaxServerCount &&
+                    plan.resource_count <= kMaxBookingTrainCount &&
+                    get_seconds(plan.load_end) <= kMaxBookingSeconds,
+                "durable-booking has at most {} nodes, {} trains, and {} s with the warm-up",
+                ticketing::kMaxServerCount, kMaxBookingTrainCount, kMaxBookingSeconds);
 }
 
 TraceSummary spool_trace(const Plan& plan) {
@@ -340,6 +357,9 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
     plan_trace(plan);
   } else {
     plan_workload(plan, config ? config->nodes.size() : kDefaultNodeCount);
+  }
+  if (options.workload == WorkloadKind::durable_booking) {
+    plan_durable_booking(plan);
   }
   plan_phases(plan);
   plan_faults(plan);

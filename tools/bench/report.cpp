@@ -38,10 +38,6 @@ json summarize_samples(const Histogram& histogram, std::uint64_t count, Duration
           {"max", express(1)}};
 }
 
-json summarize_histogram(const Histogram& histogram, Duration unit) {
-  return summarize_samples(histogram, histogram.get_sample_count(), unit);
-}
-
 void add_parameters(json& report, const Plan& plan) {
   const Options& options = plan.options;
   report["workload"] = kWorkloadNames.at(static_cast<std::size_t>(options.workload));
@@ -339,6 +335,10 @@ json describe_category(const CategoryResults& results) {
 }
 
 }  // namespace
+
+json summarize_histogram(const Histogram& histogram, Duration unit) {
+  return summarize_samples(histogram, histogram.get_sample_count(), unit);
+}
 
 json make_report(const Plan& plan, const Outcome& outcome) {
   const Results& results = *outcome.results;

@@ -66,6 +66,25 @@ constexpr std::array kFaultRows{
     Row{"/max_request_delay_ms", "worst request delay (ms)"},
 };
 
+constexpr std::array kBookingRows{
+    Row{"/sessions", "sessions"},
+    Row{"/bookings_per_s", "confirmed bookings/s"},
+    Row{"/booking_latency_ms", "time to the answer (ms)"},
+    Row{"/max_confirmation_gap_ms", "longest gap (ms)"},
+    Row{"/sold_out_count", "orders sold out"},
+    Row{"/failed_count", "orders failed or unanswered"},
+    Row{"/deadlock_count", "deadlocks retried"},
+    Row{"/eviction_count", "evictions"},
+    Row{"/page_read_count", "pages read"},
+    Row{"/page_write_count", "pages written"},
+    Row{"/checkpoint_count", "checkpoints"},
+    Row{"/cold_start_ms", "cold start (ms)"},
+    Row{"/audit/confirmed_count", "audited confirmations"},
+    Row{"/audit/damaged_confirmed_count", "  missing or partial"},
+    Row{"/audit/double_sold_seat_count", "seats sold twice"},
+    Row{"/audit/partial_unconfirmed_count", "unconfirmed partial bookings"},
+};
+
 constexpr std::array kPhaseRows{
     Row{"/requests_per_s", "  achieved requests/s"},
     Row{"/retryable_count", "  retryable errors"},
@@ -201,6 +220,9 @@ std::string format_report(const json& report) {
       fmt::format("{} on {}: {} nodes, {} s\n", report.at("workload").get<std::string>(),
                   report.at("backend").get<std::string>(), report.at("nodes").dump(),
                   format_number(report.at("duration_s")));
+  if (report.contains("audit")) {
+    return text + format_rows(report, kBookingRows);
+  }
   text += format_rows(report, kLoadRows) + format_memory(report.at("memory_timeline")) +
           format_outcomes(report) + format_phases(report) + format_faults(report) +
           format_check(report);

@@ -36,7 +36,7 @@ std::map<std::string, demo::Scenario> list_scenarios() {
 }
 
 nlohmann::json format_result(const demo::DemoResult& result) {
-  const auto& [statistics, audit] = result;
+  const auto& [statistics, audit, finished_fault_booking_count] = result;
   return {{"passed", audit.has_passed()},
           {"server_count", demo::kServerCount},
           {"confirmed_count", statistics.confirmed_count},
@@ -46,8 +46,9 @@ nlohmann::json format_result(const demo::DemoResult& result) {
           {"fault_count", statistics.fault_count},
           {"eviction_count", statistics.evicted_servers.size()},
           {"rejoin_count", statistics.rejoin_count},
-          {"finished_booking_count", statistics.finished_booking_count},
-          {"undone_booking_count", statistics.undone_booking_count},
+          {"replayed_record_count", statistics.replayed_record_count},
+          {"rebuilt_page_count", statistics.rebuilt_page_count},
+          {"finished_fault_booking_count", finished_fault_booking_count},
           {"ticket_count", audit.ticket_count},
           {"sold_seat_count", audit.sold_seat_count},
           {"unconfirmed_ticket_count", audit.unconfirmed_ticket_count},
@@ -57,7 +58,7 @@ nlohmann::json format_result(const demo::DemoResult& result) {
 }
 
 void print_result(const demo::DemoResult& result) {
-  const auto& [statistics, audit] = result;
+  const auto& [statistics, audit, finished_fault_booking_count] = result;
   fmt::print(
       "\nThe disk has {} tickets for {} seats: {} confirmed, and {} whose server failed first.\n"
       "  seats sold twice                       {}\n"
@@ -98,7 +99,7 @@ int run_demo_command(DemoCommandOptions options) {
 void add_skip_flags(CLI::App& command, bool& skips_row_locks, bool& skips_recovery) {
   command.add_flag("--skip-row-locks", skips_row_locks, "Take no seat locks, so the audit fails");
   command.add_flag("--skip-recovery", skips_recovery,
-                   "Leave half-written bookings unrepaired, so the audit fails");
+                   "Replay no log after a failure, so the audit fails");
 }
 
 CommandRunner define_demo_command(CLI::App& command) {
@@ -122,6 +123,7 @@ CommandRunner define_server_command(CLI::App& command) {
   command.add_option("--id", options->node)->required();
   command.add_option("--socket", options->socket)->required();
   command.add_option("--fault", options->faults)->delimiter(',');
+  command.add_flag("--inject-faults-once", options->settings.injects_faults_once);
   add_skip_flags(command, options->settings.skips_row_locks, options->settings.skips_recovery);
   return [options] {
     for (const auto& [point, booking, owner, signal_number] : options->faults) {

@@ -19,7 +19,8 @@ constexpr auto kProgressInterval = 1s;
 constexpr auto kConditionTimeout = 90s;
 // A buyer chooses among this many seats. The range moves on by one seat with each order.
 constexpr std::size_t kChoiceCount = 40;
-static_assert(kTickets.row_count + kChoiceCount <= kSeats.row_count);
+constexpr std::size_t kSessionsPerServer = 4;
+constexpr BookingId kMaxBookingCount = 400'000;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ Sale::Sale(ServerSettings settings, interlock::posix::TerminationSignals& signal
       print_line_(std::move(print_line)),
       next_progress_time_(Clock::now() + kProgressInterval) {
   for (interlock::NodeId node = 0; node < kServerCount; ++node) {
-    servers_.emplace_back(settings_, node);
+    servers_.push_back(start_server(settings_, node));
   }
 }
 
@@ -86,15 +87,15 @@ void Sale::run_iteration() {
   for (interlock::NodeId node = 0; node < kServerCount; ++node) {
     ServerProcess& server = servers_[node];
     if (server.has_ended() && !is_stopping_) {
-      server = ServerProcess(settings_, node);
+      server = start_server(settings_, node);
     }
     send_orders(server);
-    descriptors[node] = {.fd = server.has_ended() ? -1 : server.get_socket(), .events = POLLIN};
+    descriptors[node] = {.fd = server.get_socket(), .events = POLLIN};
   }
   poll(descriptors.data(), descriptors.size(), kPollInterval.count());
   for (interlock::NodeId node = 0; node < kServerCount; ++node) {
-    while (const std::optional<Report> report = servers_[node].receive_report()) {
-      handle_report(node, *report);
+    for (const Report& report : servers_[node].receive_reports()) {
+      handle_report(node, report);
     }
   }
   print_progress();
@@ -102,14 +103,15 @@ void Sale::run_iteration() {
 
 void Sale::send_orders(ServerProcess& server) {
   while (!is_stopping_ && server.is_ready() && server.get_unanswered_count() < kSessionsPerServer &&
-         next_booking_ < kTickets.row_count) {
+         next_booking_ < kMaxBookingCount) {
     if (Clock::now() >= next_ddl_time_) {
       next_ddl_time_ = Clock::now() + kDdlInterval;
-      server.send_order({.type = OrderType::alter_schema});
+      server.add_order({.type = OrderType::alter_schema});
     } else {
-      server.send_order({.type = OrderType::sell_seats, .booking = make_booking()});
+      server.add_order({.type = OrderType::sell_seats, .booking = make_booking()});
     }
   }
+  server.send_orders();
 }
 
 // The seats are in random order, so that deadlocks also span several seats.
@@ -132,6 +134,7 @@ void Sale::handle_report(interlock::NodeId node, const Report& report) {
       ++statistics_.sold_out_count;
       return;
     case ReportType::failed:
+    case ReportType::statistics:
       return;
     case ReportType::ready:
       if (!joined_nodes_.insert(node).second) {
@@ -145,11 +148,12 @@ void Sale::handle_report(interlock::NodeId node, const Report& report) {
       }
       return;
     case ReportType::server_recovered:
-      statistics_.finished_booking_count += report.recovery.finished_count;
-      statistics_.undone_booking_count += report.recovery.undone_count;
-      return print_line_(fmt::format(
-          "server {} recovered server {}; half-written bookings: {} finished, {} undone", node,
-          report.incarnation.node, report.recovery.finished_count, report.recovery.undone_count));
+      statistics_.replayed_record_count += report.recovery.replayed_record_count;
+      statistics_.rebuilt_page_count += report.recovery.rebuilt_page_count;
+      return print_line_(
+          fmt::format("server {} recovered server {}: {} log records replayed, {} pages rebuilt",
+                      node, report.incarnation.node, report.recovery.replayed_record_count,
+                      report.recovery.rebuilt_page_count));
     case ReportType::fault_injected:
       ++statistics_.fault_count;
       return servers_[node].mark_unavailable();

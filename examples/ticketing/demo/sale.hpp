@@ -9,13 +9,14 @@
 #include <set>
 
 #include "posix/signals.hpp"
-#include "ticketing/demo/server_process.hpp"
+#include "ticketing/demo/demo_server.hpp"
 
 namespace ticketing::demo {
 
 inline constexpr interlock::NodeId kServerCount = 8;
-// The buyers use neither the booking IDs nor the seats below this number.
-inline constexpr std::uint32_t kReservedCount = 16;
+// The buyers use neither the booking IDs nor the seats below this number, and so not their pages.
+inline constexpr std::uint32_t kReservedCount = 8 * kTickets.kRowsPerPage;
+static_assert(kReservedCount >= kSeats.kRowsPerPage);
 
 struct SaleStatistics {
   std::size_t confirmed_count = 0;
@@ -25,8 +26,8 @@ struct SaleStatistics {
   std::size_t fault_count = 0;
   std::size_t rejoin_count = 0;
   std::set<interlock::Incarnation> evicted_servers;
-  std::size_t finished_booking_count = 0;
-  std::size_t undone_booking_count = 0;
+  std::size_t replayed_record_count = 0;
+  std::size_t rebuilt_page_count = 0;
 };
 
 class Sale {

@@ -7,6 +7,7 @@
 
 #include "cluster/local_cluster.hpp"
 #include "posix/temporary_directory.hpp"
+#include "ticketing/demo/cluster_audit.hpp"
 
 namespace ticketing::demo {
 namespace {
@@ -16,6 +17,7 @@ constexpr interlock::NodeId kPausedServer = 5;
 // No buyer competes for these seats, so each booking is certain to reach its fault.
 constexpr Booking kKilledBooking = {1, 3, {0, 1, 2}};
 constexpr Booking kPausedBooking = {2, 3, {3, 4, 5}};
+constexpr std::uint32_t kCachedBookingBase = 8;
 
 std::vector<Fault> list_faults(Scenario scenario) {
   const auto make_fault = [](FaultPoint point, int signal_number) {
@@ -28,7 +30,7 @@ std::vector<Fault> list_faults(Scenario scenario) {
     case Scenario::kill_during_recovery:
       return {kill, make_fault(FaultPoint::before_recovery_completion, SIGKILL)};
     case Scenario::kill_during_repair:
-      return {kill, make_fault(FaultPoint::after_recovery_completion, SIGKILL)};
+      return {kill, make_fault(FaultPoint::after_page_rebuild, SIGKILL)};
     case Scenario::cold_start:
     case Scenario::restore:
       break;
@@ -54,7 +56,7 @@ class Demo {
             options.ceph_config_file))),
         services_(start_services()),
         sale_({directory_.get_path(), options.skips_row_locks, options.skips_recovery,
-               list_faults(options.scenario)},
+               list_faults(options.scenario), /*injects_faults_once=*/true},
               signals_, print_line) {}
 
   DemoResult run_scenario() {
@@ -77,12 +79,11 @@ class Demo {
     sale_.run_for(options_.duration / 3);
     sale_.stop_servers();
     print_line_("the servers have left; auditing the disk against the buyers' confirmations");
-    if (!config_.has_voters()) {
-      services_.push_back(require_value(interlock::start_image_confirmation(
-          get_config_file(), directory_.get_path() / "confirm-image.log")));
-    }
-    interlock::Node node = require_value(interlock::Node::open(get_config_file(), 0));
-    return {sale_.get_statistics(), audit_disk(node, sale_.get_confirmed_bookings())};
+    const AuditResult audit =
+        audit_cluster(directory_.get_path(), config_.has_voters(), sale_.get_confirmed_bookings());
+    const std::size_t finished_count = std::ranges::count_if(
+        audit.complete_booking_ids, [](BookingId id) { return id < kCachedBookingBase; });
+    return {sale_.get_statistics(), audit, finished_count};
   }
 
  private:
@@ -100,9 +101,16 @@ class Demo {
     return services;
   }
 
+  // The server first confirms a booking whose pages only its cache has, so that a missing recovery
+  // is certain to lose one.
   void trigger_fault(interlock::NodeId node, const Booking& booking) {
+    const Booking cached_booking = {kCachedBookingBase + node, 1, {kCachedBookingBase + node}};
+    sale_.get_server(node).add_order({OrderType::sell_seats, cached_booking});
+    sale_.run_until("a confirmation", [&] {
+      return std::ranges::count(sale_.get_confirmed_bookings(), cached_booking) > 0;
+    });
     const std::size_t fault_count = sale_.get_statistics().fault_count;
-    sale_.get_server(node).send_order({OrderType::sell_seats, booking});
+    sale_.get_server(node).add_order({OrderType::sell_seats, booking});
     sale_.run_until("the fault", [&] { return sale_.get_statistics().fault_count > fault_count; });
   }
 

@@ -8,7 +8,8 @@ namespace ticketing::demo {
 
 enum class Scenario : std::uint8_t {
   kill_and_pause,
-  // The server that recovers a killed one is killed too, before or after complete_recovery().
+  // The server that recovers a killed one is killed too: before complete_recovery(), or after it
+  // has rebuilt one page.
   kill_during_recovery,
   kill_during_repair,
   cold_start,  // Every server and the disk service are killed at once.
@@ -26,6 +27,8 @@ struct DemoOptions {
 struct DemoResult {
   SaleStatistics statistics;
   AuditResult audit;
+  // Of the bookings that a fault interrupted after their commit, those that the disk has in full.
+  std::size_t finished_fault_booking_count = 0;
 };
 
 // Works in a temporary directory, and leaves no file or process behind, also after SIGINT or

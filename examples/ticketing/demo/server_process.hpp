@@ -1,51 +1,31 @@
 // One ticketing server as a child process, and the buyers' end of its socket. Not thread-safe.
 #pragma once
 
-#include <optional>
-
 #include "cluster/child_process.hpp"
 #include "posix/file_descriptor.hpp"
 #include "ticketing/messages.hpp"
 
 namespace ticketing::demo {
 
-// The hidden subcommand of `interlock` that runs a server.
-inline constexpr const char* kServerCommand = "demo-server";
-
-// A server sends itself `signal_number` when it reaches `point` with the log record of `booking`
-// that belongs to the node `owner`.
-struct Fault {
-  FaultPoint point = FaultPoint::after_seat;
-  BookingId booking = kNoBooking;
-  interlock::NodeId owner = 0;
-  int signal_number = 0;
-};
-
-struct ServerSettings {
-  std::filesystem::path directory;  // Of the local cluster.
-  bool skips_row_locks = false;
-  bool skips_recovery = false;
-  std::vector<Fault> faults;
-};
-
-// The body of the child process. Its arguments are those that ServerProcess passes.
-interlock::Status run_server_process(const ServerSettings& settings, interlock::NodeId node,
-                                     int socket);
-
 // The constructor and the methods throw StatusError.
 class ServerProcess {
  public:
-  ServerProcess(const ServerSettings& settings, interlock::NodeId node);
+  // Appends --socket=DESCRIPTOR to the arguments. `options` names a log file.
+  explicit ServerProcess(interlock::SpawnOptions options);
 
-  int get_socket() const { return socket_.get(); }
+  pid_t get_pid() const { return process_.get_pid(); }
+  // -1 once the process has ended.
+  int get_socket() const { return has_ended() ? -1 : socket_.get(); }
   bool is_ready() const { return is_ready_; }
   // Whether the process has ended and all its reports were received.
-  bool has_ended() const { return has_ended_; }
+  bool has_ended() const { return receiver_.is_closed(); }
   std::size_t get_unanswered_count() const { return unanswered_count_; }
 
-  void send_order(const Order& order);
-  // Never blocks. Throws if the process ended with an error of its own.
-  std::optional<Report> receive_report();
+  void add_order(const Order& order);
+  // Sends the added orders, as far as that is possible without blocking.
+  void send_orders();
+  // As MessageReceiver::receive_messages(). Throws if the process ended with an error of its own.
+  std::span<const Report> receive_reports();
   // The server is not ready again until it has rejoined.
   void mark_unavailable() { is_ready_ = false; }
   void send_signal(int signal_number) { process_.send_signal(signal_number); }
@@ -53,14 +33,15 @@ class ServerProcess {
   void request_stop();
 
  private:
-  interlock::ChildProcess spawn_process(const ServerSettings& settings, interlock::NodeId node);
+  interlock::ChildProcess spawn_process(interlock::SpawnOptions options);
   void check_exit_status();
 
   std::filesystem::path log_file_;
   interlock::posix::FileDescriptor socket_;
   interlock::ChildProcess process_;
+  std::vector<Order> unsent_orders_;
+  MessageReceiver<Report> receiver_;
   bool is_ready_ = false;
-  bool has_ended_ = false;
   std::size_t unanswered_count_ = 0;
 };
 
