@@ -23,10 +23,11 @@ declare_component(persistent protocol)
 declare_component(deadlock lock protocol)
 declare_component(master directory lock protocol)
 declare_component(requester deadlock directory lock protocol)
+declare_component(pages lock protocol requester)
 declare_component(keeper lock membership persistent protocol requester)
 declare_component(recovery directory keeper lock master membership protocol requester)
-declare_component(engine deadlock directory keeper lock master membership persistent protocol
-                  recovery requester)
+declare_component(engine deadlock directory keeper lock master membership pages persistent
+                  protocol recovery requester)
 
 # src/io: files, sockets and the shared disk.
 declare_component(posix)

@@ -47,6 +47,8 @@ enum class EventType : std::uint8_t {
   fenced,              // Sent to every queue. Node::get_status() tells why membership ended.
   admitted,            // The answer to request_admission(). `status` is `ok` or `fenced`.
   prepared,            // prepare_transaction() ended with `status`.
+  page_read,           // read_page() ended with `status`.
+  page_written,        // The disk has `page_version`, which covers the page that the call attached.
 };
 
 struct Event {
@@ -58,7 +60,10 @@ struct Event {
   Incarnation incarnation;
   ResourceLocation location;
   RetryCause retry_cause = RetryCause::none;  // With StatusCode::retryable.
-  FencingToken fencing_token = 0;             // Of a grant in PW or EX.
+  union {
+    FencingToken fencing_token = 0;  // Of a grant in PW or EX.
+    std::uint64_t page_version;      // Of `page_written`.
+  };
 };
 
 struct TransactionOptions {
@@ -218,6 +223,8 @@ class INTERLOCK_API CompletionQueue {
                             void* context);
 
   Status locate(std::string_view name, void* context);
+  // The asynchronous Node::read_page(). `data` must stay valid until the event `page_read`.
+  Status read_page(LockId lock, GrantData& data, void* context);
 
   // Fenced disk I/O at any byte offset. Buffers must stay valid until `disk_completed`. When a
   // write completes, it can no longer change the disk. After `fenced` that holds from the node's
@@ -339,6 +346,22 @@ class INTERLOCK_API Node {
   Status set_value(LockId lock, std::string_view bytes);
   // Needs PW or EX. Each new lock and up-conversion gets a higher token; other conversions keep it.
   Result<FencingToken> get_fencing_token(LockId lock);
+
+  // Fills `data` as a grant would, for a lock that holds a mode above CR.
+  Status read_page(LockId lock, GrantData& data);
+  // Tells all nodes that the disk durably has `version` of the page. Each drops its unwritten copy,
+  // unless that is later, and emits `page_written`. Never waits.
+  Status confirm_page_written(std::string_view name, std::uint64_t version);
+  // The pages that were attached on this node and await such a confirmation, by name: up to
+  // `max_count` of those after `previous_name`.
+  Result<std::vector<UnwrittenPage>> list_unwritten_pages(std::string_view previous_name = {},
+                                                          std::size_t max_count = SIZE_MAX);
+
+  // At least each number that this handle has issued, and each that was issued under a lock which
+  // preceded and conflicted with a grant to this node. Neither call waits or sends a message.
+  CommitNumber get_commit_number() const;
+  // Returns a number above that. Handles that share no such chain of locks may get equal numbers.
+  Result<CommitNumber> issue_commit_number();
 
   Result<ResourceLocation> locate(std::string_view name);
   // The holders of `name` on all nodes, and then its waiters in queue order. It is no snapshot: a

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -19,6 +20,7 @@ inline constexpr std::size_t kMaxNodeCount = 64;
 inline constexpr std::size_t kMaxNameSize = 255;
 inline constexpr std::size_t kMaxKeySize = 127;
 inline constexpr std::size_t kMaxValueSize = 64;
+inline constexpr std::size_t kMaxPageSize = std::size_t{64} * 1024;
 inline constexpr std::size_t kMaxLabelSize = 255;
 inline constexpr std::size_t kMaxGlobalIdSize = 255;
 
@@ -165,6 +167,50 @@ inline KeyRange make_integer_range(std::optional<std::int64_t> begin,
           end ? std::optional(make_integer_key(*end)) : std::nullopt};
 }
 
+// Rises along every chain of conflicting locks, also across failures and cold starts. It has the
+// range of a FencingToken.
+using CommitNumber = std::uint64_t;
+
+enum class PageState : std::uint8_t {
+  // The mode is NL or CR, the page exceeds the buffer, or no answer came in time.
+  unknown,
+  current,  // The buffer has the page that was attached last.
+  on_disk,  // No node has an unwritten version.
+  // The buffer has the newest unwritten version. The latest is that one or the disk's.
+  copy_or_disk,
+  // A failed node, which is not recovered yet, may have had the latest version. The buffer has the
+  // newest unwritten version of the members, unless page_size is 0.
+  awaits_recovery,
+};
+
+// What a grant carries. It must stay valid until the request's outcome. Only the poll or the
+// blocking call that returns a grant writes it.
+struct GrantData {
+  std::span<std::byte> page_buffer;  // The only input. If it is empty, no page is read.
+  ValueBlock value;
+  PageState page_state = PageState::unknown;
+  std::size_t page_size = 0;
+  std::uint64_t page_version = 0;
+};
+
+struct PageImage {
+  std::span<const std::byte> bytes;  // 1 to kMaxPageSize.
+  std::uint64_t version = 0;         // It must rise with each change of the page.
+  // Otherwise the node keeps a copy until a Node::confirm_page_written() covers `version`.
+  bool is_on_disk = false;
+};
+
+// What a holder of PW or EX passes to the next holder. The call copies it.
+struct ReleaseData {
+  std::optional<std::string_view> value;
+  std::optional<PageImage> page;
+};
+
+struct UnwrittenPage {
+  std::string name;
+  std::uint64_t version = 0;
+};
+
 struct RequestOptions {
   // Fail with StatusCode::conflict instead of waiting.
   bool no_wait = false;
@@ -186,6 +232,10 @@ struct RequestOptions {
   // with StatusCode::conflict. An orphan of the same transaction ID is preferred. It stays
   // persistent.
   bool adopt_orphan = false;
+  // For a call with one request: receives the value block and the page with the grant.
+  GrantData* grant_data = nullptr;
+  // For a conversion from PW or EX to the same or a lower mode.
+  const ReleaseData* release_data = nullptr;
 };
 
 struct ReleaseOptions {
@@ -195,6 +245,8 @@ struct ReleaseOptions {
   bool invalidate_value = false;
   // Leave each persistent lock in force as an orphan, instead of releasing it.
   bool orphan = false;
+  // For the release of one lock in PW or EX. If the call fails, the lock is still held.
+  const ReleaseData* release_data = nullptr;
 };
 
 // One run of a node, from its join to its eviction or leave.

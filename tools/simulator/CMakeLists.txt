@@ -12,7 +12,7 @@ interlock_add_component(simulator
           cluster/message_text.cpp cluster/simulated_cluster.cpp cluster/simulated_disk.cpp
           cluster/simulated_log_area.cpp cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
-          scenario/fault_injector.cpp scenario/orphan_resolver.cpp
+          scenario/fault_injector.cpp scenario/orphan_resolver.cpp scenario/page_workload.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
@@ -51,6 +51,7 @@ interlock_add_test(simulation SOURCES tests/simulation_test.cpp
 interlock_add_test(voter_protocol SOURCES tests/arbiter_random_test.cpp tests/voter_fault_test.cpp
                    tests/voter_recovery_test.cpp
                    LIBRARIES interlock_simulator)
+interlock_add_test(page_protocol SOURCES tests/page_random_test.cpp LIBRARIES interlock_simulator)
 set(seed_count 5000)
 if(INTERLOCK_SANITIZER)
   set(seed_count 400)
@@ -60,6 +61,10 @@ if(TARGET voter_protocol_test) # The ThreadSanitizer build omits it.
   math(EXPR arbiter_seed_count "${seed_count} / 5")
   target_compile_definitions(voter_protocol_test PRIVATE
                              INTERLOCK_ARBITER_SEED_COUNT=${arbiter_seed_count})
+endif()
+if(TARGET page_protocol_test)
+  math(EXPR page_seed_count "${seed_count} / 20")
+  target_compile_definitions(page_protocol_test PRIVATE INTERLOCK_PAGE_SEED_COUNT=${page_seed_count})
 endif()
 if(NOT INTERLOCK_SANITIZER) # A sanitizer's own memory dominates the resident size.
   interlock_add_test(engine_memory SOURCES tests/memory_test.cpp LIBRARIES interlock_simulator)

@@ -7,6 +7,7 @@
 
 #include "base/retry_cause.hpp"
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "client/request_submitter.hpp"
 #include "client/thread_role.hpp"
 #include "client/undelivered_grant.hpp"
@@ -235,7 +236,9 @@ Status convert_lock(ClientSession& session, LockId lock, Mode mode, const Reques
                             .kind = RequestKind::conversion,
                             .limit = get_request_limit(session.get_client(), options)};
   INTERLOCK_RETURN_IF_ERROR(begin_conversion(session, request, options));
-  if (request.number == 1 && !options.persistent &&
+  submit_release_data(session, lock, options.release_data);
+  if (request.number == 1 && !options.persistent && request.data_slot == 0 &&
+      options.release_data == nullptr &&
       session.try_upgrade_lock(static_cast<Handle>(lock), mode)) {
     return receive_outcome(session, request, make_local_grant(request), {});
   }

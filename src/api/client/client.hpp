@@ -9,6 +9,7 @@
 #include "base/status_macros.hpp"
 #include "client/cancel_log.hpp"
 #include "client/client_session.hpp"
+#include "client/data_slot_pool.hpp"
 #include "client/disk_block_pool.hpp"
 #include "client/handle_table.hpp"
 #include "client/lock_state_table.hpp"
@@ -138,6 +139,7 @@ class Client : public std::enable_shared_from_this<Client> {
   QueueBlockEntry& borrow_queue_block();
   // Returns the index of an unused block. Throws std::bad_alloc.
   std::uint32_t allocate_block();
+  DataSlotPool& get_data_slots() { return data_slots_; }
   DiskBlockPool& get_disk_blocks() { return disk_blocks_; }
 
   void ring_doorbell() const;
@@ -222,6 +224,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ReusableList<ThreadSession> sessions_;
   ReusableList<std::uint32_t> queue_blocks_;
   DiskBlockPool disk_blocks_;
+  DataSlotPool data_slots_{*this};
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
   std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
   std::atomic<int> socket_watcher_count_ = 0;

@@ -1,6 +1,7 @@
 #include "client/lock_requests.hpp"
 
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock::detail {
@@ -148,6 +149,10 @@ ConversionCheck try_begin_conversion(Client& client, LockRequestRecord& request,
       start_request(client, state, request, has_earlier_cancel ? request.limit.cancel_count : 0);
     }
   });
+  if (check == ConversionCheck::accepted) {
+    const Client::FailureGuard failure_guard(client);
+    request.data_slot = borrow_grant_slot(client, options.grant_data);
+  }
   return check;
 }
 
@@ -163,6 +168,12 @@ Status begin_conversion(ClientSession& session, LockRequestRecord& request,
                         const RequestOptions& options) {
   if (options.adopt_orphan) {
     return make_adoption_error();
+  }
+  if (options.grant_data != nullptr || options.release_data != nullptr) [[unlikely]] {
+    Client& client = session.get_client();
+    INTERLOCK_RETURN_IF_ERROR(validate_grant_data(client, options.grant_data));
+    INTERLOCK_RETURN_IF_ERROR(
+        validate_release_data(client, request.lock, options.release_data, request.mode));
   }
   if (options.persistent) [[unlikely]] {
     session.get_client().record_persistence();
@@ -202,6 +213,9 @@ void submit_conversion(ClientSession& session, const LockRequestRecord& request,
     operation.set_flag(kAcknowledgeFlag, false);
   }
   request.limit.add_default_timeout(client, operation);
+  if (request.data_slot != 0) [[unlikely]] {
+    submit_grant_slot(session, request.data_slot, operation, request.limit);
+  }
   session.submit_operation(operation, {}, &request.limit);
   invalidate_cached_value(client, request.lock);
   set_phase(client, request,
@@ -263,6 +277,9 @@ void confirm_grant(Client& client, LockId lock) {
 
 bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant,
                    bool confirms_exchange) {
+  if (request.data_slot != 0) [[unlikely]] {
+    finish_grant_slot(client, request.data_slot, /*is_delivered=*/true);
+  }
   if (request.is_adoption) [[unlikely]] {
     // An end of the lock between these two steps leaves an orphan, which loses nothing.
     if (!find_lock_transaction(client, request.lock)) {
@@ -293,6 +310,9 @@ bool receive_grant(Client& client, const LockRequestRecord& request, const Event
 }
 
 void receive_failure(Client& client, const LockRequestRecord& request) {
+  if (request.data_slot != 0) [[unlikely]] {
+    finish_grant_slot(client, request.data_slot, /*is_delivered=*/false);
+  }
   if (request.is_new_lock()) {
     forget_lock(client, request.lock);
   } else {
@@ -301,6 +321,9 @@ void receive_failure(Client& client, const LockRequestRecord& request) {
 }
 
 void discard_outcome(Client& client, const LockRequestRecord& request) {
+  if (request.data_slot != 0) {
+    finish_grant_slot(client, request.data_slot, /*is_delivered=*/false);
+  }
   if (request.is_adoption && find_lock_transaction(client, request.lock)) {
     confirm_grant(client, request.lock);
   }

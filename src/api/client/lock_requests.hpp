@@ -28,6 +28,7 @@ struct LockRequestRecord {
   bool adds_persistence = false;
   bool needs_acknowledgement = false;
   std::uint32_t number = 0;  // See LockState.
+  DataSlotId data_slot = 0;  // For RequestOptions::grant_data.
   RequestLimit limit;
   FencingToken prior_fencing_token = 0;
 };

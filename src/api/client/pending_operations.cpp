@@ -1,5 +1,7 @@
 #include "client/pending_operations.hpp"
 
+#include "client/lock_data.hpp"
+
 namespace interlock::detail {
 namespace {
 
@@ -7,7 +9,8 @@ namespace {
 bool belongs_to_operation(EventType type) {
   return type == EventType::queued || type == EventType::granted || type == EventType::failed ||
          type == EventType::released || type == EventType::located ||
-         type == EventType::disk_completed || type == EventType::admitted;
+         type == EventType::disk_completed || type == EventType::admitted ||
+         type == EventType::page_read;
 }
 
 bool is_request_outcome(const Event& event) {
@@ -61,6 +64,10 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
       --client_.get_write_count();
     }
   }
+  if (event.type == EventType::page_read) [[unlikely]] {
+    finish_grant_slot(client_, std::exchange(operation.request.data_slot, 0),
+                      event.status == StatusCode::ok);
+  }
   if (operation.type == OperationType::prepare_transaction) [[unlikely]] {
     event.type = EventType::prepared;  // The engine reports it as `released`.
   }
@@ -105,6 +112,8 @@ void PendingOperations::discard_outcomes() {
     const PendingOperation& operation = operations_[index];
     if (is_lock_request(operation) && (operation.is_buffered || !operation.is_abandoned)) {
       discard_outcome(client_, operation.request);
+    } else if (operation.type == OperationType::read_page) {
+      finish_grant_slot(client_, operation.request.data_slot, /*is_delivered=*/false);
     }
   });
 }
@@ -209,6 +218,7 @@ void PendingOperations::fail_operations(EventBuffer& buffer) {
   push_final_events(EventType::failed);
   push_final_events(EventType::released);
   push_final_events(EventType::located);
+  push_final_events(EventType::page_read);
   push_final_events(EventType::admitted);
   buffer.admit_all_transactions();
   buffer.push_event({.type = EventType::fenced,

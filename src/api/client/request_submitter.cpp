@@ -4,6 +4,7 @@
 
 #include "client/fast_path.hpp"
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "lock/mode.hpp"
 #include "protocol/validation.hpp"
 
@@ -36,6 +37,15 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
       !options.persistent && !options.adopt_orphan && !operation_.has_flag(kAdoptionFlag);
   if (!allows_fast_path_) [[unlikely]] {
     session_.get_client().record_persistence();
+  }
+  if (options.grant_data != nullptr || options.release_data != nullptr) [[unlikely]] {
+    INTERLOCK_RETURN_IF_ERROR(refuse_release_data({.release_data = options.release_data}));
+    if (specifications.size() != 1 || operation_.has_flag(kBatchFlag)) {
+      return make_argument_error("grant_data needs a call that requests one lock");
+    }
+    INTERLOCK_RETURN_IF_ERROR(validate_grant_data(session_.get_client(), options.grant_data));
+    grant_data_ = options.grant_data;
+    allows_fast_path_ = false;
   }
   // One handle remains, so that a transaction can still begin while the node hangs.
   INTERLOCK_RETURN_IF_ERROR(session_.reserve_handles(specifications.size() + 1, limit_));
@@ -84,6 +94,9 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
   const LockRequestRecord record = add_new_lock(operation.lock, mode);
   client.get_handles().store_owner(operation.lock, operation.transaction);
   client.get_handles().store_record(operation.lock, HandleState::lock, operation.transaction);
+  if (record.data_slot != 0) [[unlikely]] {
+    submit_grant_slot(session_, record.data_slot, operation, limit_);
+  }
   session_.submit_operation(operation, name.bytes, &limit_);
   return SubmittedRequest{record};
 }
@@ -94,6 +107,7 @@ LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode) {
           .mode = mode,
           .is_adoption = operation_.is_adoption(),
           .adds_persistence = (operation_.flags & (kPersistentFlag | kOrphanFlag)) != 0,
+          .data_slot = borrow_grant_slot(session_.get_client(), grant_data_),
           .limit = limit_};
 }
 
@@ -108,11 +122,13 @@ Result<Handle> RequestSubmitter::find_lock(std::string_view name) {
 Result<SubmittedRequest> RequestSubmitter::reuse_lock(Handle lock, Mode mode, bool is_fast_lock) {
   LockRequestRecord record{
       .lock = LockId{lock}, .mode = mode, .kind = RequestKind::hold, .limit = limit_};
-  INTERLOCK_RETURN_IF_ERROR(begin_conversion(session_, record, operation_.get_request_options()));
+  RequestOptions options = operation_.get_request_options();
+  options.grant_data = grant_data_;
+  INTERLOCK_RETURN_IF_ERROR(begin_conversion(session_, record, options));
   // On a queue, the event must follow those that the engine still has for this lock. In NL
   // or CR, the grant may have to read the value block.
   const bool is_granted =
-      !record.raises_mode() && !record.adds_persistence &&
+      !record.raises_mode() && !record.adds_persistence && record.data_slot == 0 &&
       (is_fast_lock || (operation_.port == kSessionPort && record.mode > Mode::CR));
   is_granted ? skip_conversion(session_.get_client(), record)
              : submit_conversion(session_, record, operation_);

@@ -57,6 +57,7 @@ class RequestSubmitter {
   std::unique_lock<std::mutex> transaction_lock_;
   Operation operation_;
   const RequestLimit& limit_;
+  GrantData* grant_data_ = nullptr;
   bool allows_fast_path_ = false;
 };
 

@@ -41,6 +41,7 @@ void ActiveSessions::scan_sessions(const std::function<void(SessionState&)>& vis
     if (!try_deactivate_session(session)) {
       sessions_[kept_count++] = &session;
     }
+    commit_numbers_.collect_number(session.port.owner);  // It covers the released fast locks.
   }
   sessions_.resize(kept_count);
 }

@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "dispatch/client_state.hpp"
+#include "dispatch/commit_numbers.hpp"
 
 namespace interlock::detail {
 
@@ -15,6 +15,8 @@ namespace interlock::detail {
 // Not thread-safe.
 class ActiveSessions {
  public:
+  explicit ActiveSessions(CommitNumbers& commit_numbers) : commit_numbers_(commit_numbers) {}
+
   // A session is idle once its counters have stayed the same in this many scans. These cost less
   // than the sleep and wake-up of its next request, which then goes to the engine.
   static constexpr std::uint32_t kMaxIdleScanCount = 32;
@@ -42,6 +44,7 @@ class ActiveSessions {
   // Returns whether the counters of `session` have changed since the previous call.
   bool collect_counts(SessionState& session);
 
+  CommitNumbers& commit_numbers_;
   std::vector<SessionState*> sessions_;
   SessionCounts total_counts_;
 };

@@ -66,6 +66,7 @@ class ClientState {
   WriteBarrier write_barrier;
   std::set<PortId> queue_ports;
   std::size_t disk_operation_count = 0;
+  CommitNumber commit_number = 0;  // The latest one that CommitNumbers has collected.
   bool has_invalid_slot = false;
   bool is_closed = false;  // Its shared memory is no longer read.
 

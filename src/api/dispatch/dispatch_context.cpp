@@ -50,12 +50,22 @@ void DispatchContext::record_final_state() {
 void DispatchContext::publish_completions() {
   page.lock_capacity.set_used_count(engine.get_application_lock_count());
   page.transaction_capacity.set_used_count(engine.get_transaction_count());
+  if (const bool is_full = engine.is_page_memory_full();
+      is_full != page.is_page_memory_full.load(std::memory_order_relaxed)) {
+    page.is_page_memory_full = is_full;
+  }
+  if (const std::uint32_t version = engine.get_membership().get_view().protocol_version;
+      version != page.protocol_version.load(std::memory_order_relaxed)) {
+    page.protocol_version = version;
+  }
+  commit_numbers.publish_number();
   ports.publish_completions();
 }
 
 void DispatchContext::remove_port(const Port& port) {
   upgrades.revoke_offer(port.upgrade_key);
   membership_feed.remove_port(port);
+  grant_data.remove_port(port.id);
   ports.remove_port(port.id);
 }
 

@@ -4,6 +4,7 @@
 #include "dispatch/adopted_locks.hpp"
 #include "dispatch/delegation_publisher.hpp"
 #include "dispatch/disk_operations.hpp"
+#include "dispatch/grant_data_table.hpp"
 #include "dispatch/membership_feed.hpp"
 #include "dispatch/upgrade_publisher.hpp"
 
@@ -42,7 +43,9 @@ struct DispatchContext {
   MonotonicTime now;
   PortTable ports;
   std::vector<std::unique_ptr<ClientState>> clients;  // By ID; null for an unused one.
-  ActiveSessions active_sessions;
+  CommitNumbers commit_numbers{engine, page};
+  GrantDataTable grant_data{engine, ports, now};
+  ActiveSessions active_sessions{commit_numbers};
   MembershipFeed membership_feed{ports};
   AdoptedLocks adopted_locks;
   DelegationPublisher publisher{engine, page.delegations, active_sessions};

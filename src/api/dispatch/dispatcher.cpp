@@ -331,6 +331,7 @@ bool Dispatcher::run_operations() {
 [[gnu::noinline]] void Dispatcher::close_client(Connection& connection, std::string_view reason) {
   ClientState& client = connection.client;
   client.publish_stop(NodeState::fenced, reason);
+  context_.commit_numbers.collect_number(client);
   context_.publisher.transfer_client_locks(client);
   context_.active_sessions.remove_client(client);
   client.is_closed = true;
@@ -419,6 +420,14 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
     }
   }
   events_.clear();
+  if (context_.grant_data.has_new_grants()) [[unlikely]] {
+    process_new_grants();
+  }
+}
+
+[[gnu::noinline]] void Dispatcher::process_new_grants() {
+  context_.grant_data.process_new_grants();
+  context_.route_events();
 }
 
 [[gnu::noinline]] void Dispatcher::route_notice(const EngineEvent& event) {
@@ -439,6 +448,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   if (notice_context != nullptr) {
     const auto [client_id, index] = BindingKey::decode(notice_context);
     ++context_.ended_lock_count;
+    context_.grant_data.deliver_held_grant({client_id, index});
     context_.clients[client_id]->conversions.remove_lock(index);
     context_.clients[client_id]->bindings.free(index);
     context_.clients[client_id]->unconfirmed_adoptions.erase(index);
@@ -493,6 +503,7 @@ bool Dispatcher::is_value_optional(void* notice_context) {
 }
 
 void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {
+  context_.commit_numbers.publish_number();
   context_.publisher.record_grant(delegation, name, mode);
 }
 

@@ -123,6 +123,7 @@ class Dispatcher final : private RequesterObserver {
   void expire_deferred_operations();
   // Returns the next deadline in unconfirmed_conversions_.
   MonotonicTime mark_overdue_conversions();
+  void process_new_grants();
   void route_notice(const EngineEvent& event);
   HandleBinding* find_binding(void* notice_context);
 

@@ -29,6 +29,7 @@ Status OperationExecutor::convert_lock() {
   }
   const PoolIndex index = get_handle_index(operation_.lock);
   context_.upgrades.revoke_offer(BindingKey{client_.id, index}.encode());
+  context_.grant_data.deliver_held_grant({client_.id, index});
   client_.conversions.pack_ended_conversions(engine_);
   Conversion& conversion = client_.conversions.find_or_add_conversion(index);
   confirm_conversion(index);  // The client has not withdrawn that grant, so it has received it.
@@ -96,8 +97,9 @@ Status OperationExecutor::start_conversion(HandleBinding& binding) {
 
 bool OperationExecutor::defer_conversion(HandleBinding& binding, Conversion& conversion) {
   conversion.deferred_operation =
-      defer_behind_writes(binding, is_at_least(conversion.prior_mode, Mode::CW) &&
-                                       !is_at_least(conversion.mode, conversion.prior_mode));
+      defer_behind_writes(binding, operation_.has_flag(kDurableFlag) ||
+                                       (is_at_least(conversion.prior_mode, Mode::CW) &&
+                                        !is_at_least(conversion.mode, conversion.prior_mode)));
   if (conversion.deferred_operation == nullptr) [[likely]] {
     return false;
   }

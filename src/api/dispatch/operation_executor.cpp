@@ -49,6 +49,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
   if (operation_.mode > Mode::EX) {
     throw SessionError("an operation has an unknown mode");
   }
+  context_.commit_numbers.collect_number(client_);
   const bool has_one_port = operation_.notice_port == operation_.port;
   operation_.port = resolve_port(operation_.port);
   operation_.notice_port = has_one_port ? operation_.port : resolve_port(operation_.notice_port);
@@ -178,6 +179,15 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return write_reply(Result(context_.get_membership()));
     case OperationType::get_statistics:
       return write_reply(Result(engine_.get_statistics()));
+    case OperationType::request_grant_data:
+    case OperationType::read_page:
+      return request_grant_data();
+    case OperationType::attach_page:
+      return attach_page();
+    case OperationType::confirm_page_written:
+      return engine_.confirm_page_written(payload_, operation_.argument);
+    case OperationType::find_unwritten_page:
+      return write_reply(Result(find_unwritten_page()));
     case OperationType::padding:
       break;
   }
@@ -191,6 +201,9 @@ void OperationExecutor::report_outcome(const Status& status) {
 }
 
 [[gnu::noinline]] void OperationExecutor::push_outcome(const Status& status) {
+  if (operation_.is_request()) {
+    context_.grant_data.remove_request(operation_);
+  }
   const Port* const port =
       operation_.has_flag(kReplyFlag) ? &session_->port : context_.ports.find_port(operation_.port);
   if (port != nullptr && port->is_session() && !operation_.has_flag(kBatchFlag)) {

@@ -59,6 +59,11 @@ class OperationExecutor {
   QueryResultReply take_query_result();
   Status complete_recovery();
 
+  // These are in executor_pages.cpp.
+  Status request_grant_data();  // Also for read_page.
+  Status attach_page();
+  UnwrittenPageReply find_unwritten_page() const;
+
   // These are in executor_conversions.cpp.
   Status convert_lock();
   // Runs a conversion whose writes have completed.

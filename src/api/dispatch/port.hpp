@@ -55,6 +55,7 @@ class Port {
   std::uint64_t cancel_count = 0;    // That of its PortTable at its latest CompletionKind::lease.
   WakeRank wake_rank;                // Of a session.
   void* upgrade_key = nullptr;       // The lock in the UpgradeSlot, for UpgradePublisher.
+  std::size_t filtered_request_count = 0;  // See PortTable::set_event_filter().
   bool is_in_wake_queue = false;
   bool needs_publication = false;
   bool needs_wake = false;

@@ -18,6 +18,11 @@ void PortTable::remove_port(PortId id) {
 
 void PortTable::push_completion(PortId id, const Completion& completion) {
   Port* const port = find_port(id);
+  if (port != nullptr && port->filtered_request_count != 0 &&
+      completion.kind == CompletionKind::event && event_filter_(*port, completion.event))
+      [[unlikely]] {
+    return;
+  }
   // A blocking call is not woken for `queued`.
   if (port != nullptr && !(port->is_session() && completion.event.type == EventType::queued)) {
     port->push_completion(completion);

@@ -33,6 +33,11 @@ class PortTable {
     return last_port_ != nullptr && last_port_->id == id ? last_port_ : look_up_port(id);
   }
 
+  // filter(port, event) sees the events of each port with a filtered_request_count, and returns
+  // whether it has taken one.
+  void set_event_filter(std::function<bool(Port&, const Event&)> filter) {
+    event_filter_ = std::move(filter);
+  }
   void push_completion(PortId id, const Completion& completion);
   void push_event(EventTarget target, Event event) {
     event.context = target.context;
@@ -68,6 +73,7 @@ class PortTable {
   boost::unordered_flat_map<PortId, std::unique_ptr<Port>> ports_;
   Port* last_port_ = nullptr;  // The latest result of look_up_port().
   PortId last_id_ = 0;
+  std::function<bool(Port&, const Event&)> event_filter_;
   std::vector<Port*> unpublished_ports_;
   std::vector<Port*> unwoken_ports_;
   WakeQueue<SleepingSession> wake_queue_{posix::get_allowed_cpu_count()};

@@ -1,6 +1,6 @@
 interlock_add_component(runtime
   SOURCES attach_listener.cpp completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
-          leave_sequence.cpp node.cpp node_log.cpp runtime.cpp send_thread.cpp socket_listener.cpp
+          leave_sequence.cpp node.cpp node_log.cpp pages.cpp runtime.cpp send_thread.cpp socket_listener.cpp
           idle_process_monitor.cpp prepared_transactions.cpp transaction.cpp waker_pool.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch interlock_fencing)
 
@@ -11,6 +11,7 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                            node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
                            prepared_transactions_test.cpp recovery_handler_test.cpp
                            wait_bound_test.cpp)
+interlock_add_test(page SOURCES page_test.cpp LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(fault_model SOURCES fault_model_test.cpp
@@ -22,8 +23,10 @@ if(INTERLOCK_BUILD_TESTS)
   add_executable(call_benchmark testing/call_benchmark.cpp)
   target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster
                                                benchmark::benchmark_main)
+  add_executable(page_benchmark testing/page_benchmark.cpp)
+  target_link_libraries(page_benchmark PRIVATE interlock_runtime interlock_cluster)
   foreach(target allocation_failure_test api_model_test call_benchmark fault_model_test
-                 runtime_test)
+                 page_benchmark page_test runtime_test)
     add_dependencies(${target} interlock_cli)
   endforeach()
 endif()

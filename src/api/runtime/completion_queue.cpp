@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "client/lock_queries.hpp"
 #include "client/request_submitter.hpp"
 #include "posix/cancellation_guard.hpp"
@@ -236,6 +237,7 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
                                     .kind = detail::RequestKind::conversion,
                                     .limit = detail::get_request_limit(client, options)};
   INTERLOCK_RETURN_IF_ERROR(detail::begin_conversion(session, request, options));
+  detail::submit_release_data(session, lock, options.release_data, queue_->get_port(), context);
   Operation operation{.port = queue_->get_port()};
   operation.set_options(options);
   submit_queue_conversion(submission, request, operation, context);
@@ -245,7 +247,9 @@ Status CompletionQueue::request_conversion(LockId lock, Mode mode, const Request
 Status CompletionQueue::release(LockId lock, const ReleaseOptions& options, void* context) {
   const posix::CancellationGuard cancellation_guard;
   return submit_release(*queue_, lock, options, context,
-                        [lock](ClientSession& session, const Operation& operation) {
+                        [&](ClientSession& session, const Operation& operation) -> Result<bool> {
+                          INTERLOCK_RETURN_IF_ERROR(detail::pass_release_data(
+                              session, lock, options, queue_->get_port(), context));
                           return detail::release_lock(session, lock, operation);
                         });
 }
@@ -255,6 +259,7 @@ Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseO
   const posix::CancellationGuard cancellation_guard;
   const auto state = HandleAccess::get_transaction(queue_->get_client(), &transaction);
   INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  INTERLOCK_RETURN_IF_ERROR(detail::refuse_release_data(options));
   return submit_release(*queue_, LockId::none, options, context,
                         std::bind_front(&detail::ClientTransaction::end, *state));
 }

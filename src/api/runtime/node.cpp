@@ -2,6 +2,7 @@
 #include "client/attach.hpp"
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "client/lock_queries.hpp"
 #include "posix/cancellation_guard.hpp"
 #include "posix/standard_descriptors.hpp"
@@ -186,10 +187,11 @@ Status Node::convert(LockId lock, Mode mode, const RequestOptions& options) {
 
 Status Node::release(LockId lock, const ReleaseOptions& options) {
   const posix::CancellationGuard cancellation_guard;
-  return detail::run_release(*client_, options,
-                             [&](ClientSession& session, const Operation& operation) {
-                               return detail::release_lock(session, lock, operation);
-                             });
+  return detail::run_release(
+      *client_, options, [&](ClientSession& session, const Operation& operation) -> Result<bool> {
+        INTERLOCK_RETURN_IF_ERROR(detail::pass_release_data(session, lock, options));
+        return detail::release_lock(session, lock, operation);
+      });
 }
 
 Status Node::prefetch_lock(std::string_view name, Mode mode) {

@@ -3,6 +3,7 @@
 
 #include "client/blocking_requests.hpp"
 #include "client/lock_calls.hpp"
+#include "client/lock_data.hpp"
 #include "client/rollback.hpp"
 #include "posix/cancellation_guard.hpp"
 #include "protocol/validation.hpp"
@@ -122,6 +123,7 @@ Result<Savepoint> Transaction::create_savepoint() {
 Status Transaction::roll_back_to(Savepoint savepoint, const ReleaseOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  INTERLOCK_RETURN_IF_ERROR(detail::refuse_release_data(options));
   return detail::roll_back_transaction(*state_, savepoint, options);
 }
 
@@ -138,6 +140,7 @@ Status Transaction::prepare(std::string_view global_id) {
 Status Transaction::end(const ReleaseOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
+  INTERLOCK_RETURN_IF_ERROR(detail::refuse_release_data(options));
   ReleaseOptions end_options = options;
   end_options.acknowledge |= state_->may_be_prepared() && !options.orphan;
   return detail::run_release(state_->get_client(), end_options,
@@ -169,6 +172,10 @@ Status Lock::release(const ReleaseOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   if (get_id() == LockId::none) {
     return detail::make_handle_error("lock", nullptr);
+  }
+  if (detail::Client& client = session_->get_client();
+      options.release_data != nullptr && !client.is_stopped()) {
+    INTERLOCK_RETURN_IF_ERROR(detail::pass_release_data(*client.get_session(), get_id(), options));
   }
   // The handle keeps its lock if this throws.
   Status status = detail::run_release(

@@ -87,6 +87,10 @@ struct NodePage {
   alignas(kCacheLineSize) std::atomic<MonotonicTime> heartbeat_time;
   Duration max_silence;  // An attached process stops once heartbeat_time is this old.
   alignas(kCacheLineSize) DelegationTable delegations;
+  alignas(kCacheLineSize) std::atomic<std::uint32_t> protocol_version;  // The active one.
+  std::atomic<bool> is_page_memory_full;
+  // At least as recent as each grant that a client can see.
+  alignas(kCacheLineSize) std::atomic<CommitNumber> commit_number;
 };
 
 // Block 0 of a Segment.
@@ -106,6 +110,7 @@ struct ClientHeader {
   std::array<std::atomic<std::uint64_t>, kMaxBlockCount / 64 + 1> ready_blocks;
   // Last, so that a submission touches only the first page.
   ValueRing<std::uint32_t, 4096> handle_indexes;
+  alignas(kCacheLineSize) std::atomic<CommitNumber> commit_number;  // The latest one issued.
 };
 
 // The block of one thread. Its first call touches every page that blocking calls use.

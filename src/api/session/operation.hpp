@@ -91,6 +91,12 @@ enum class OperationType : std::uint8_t {
   confirm_grant,   // lock. The application has an adoption, or a conversion between CW and PR.
   get_membership,  // -> MembershipReply.
   get_statistics,  // -> Statistics.
+  // The next three have a DataSlotAddress in `transaction`, and the page's `size`.
+  request_grant_data,    // lock, argument (deadline). For the next request with its `context`.
+  read_page,             // lock, argument (deadline).
+  attach_page,           // lock, argument (version), notice_*. With kDurableFlag it is on the disk.
+  confirm_page_written,  // argument (version), payload (name).
+  find_unwritten_page,   // payload (the previous name) -> UnwrittenPageReply.
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
@@ -107,6 +113,8 @@ constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
       return EventType::released;
     case OperationType::request_admission:
       return EventType::admitted;
+    case OperationType::read_page:
+      return EventType::page_read;
     case OperationType::locate:
       return EventType::located;
     case OperationType::read_disk:
@@ -125,7 +133,7 @@ enum OperationFlag : std::uint16_t {
   kTimeoutFlag = 1 << 3,
   kInvalidateValueFlag = 1 << 4,
   kAdoptionFlag = 1 << 5,
-  kDurableFlag = 1 << 6,
+  kDurableFlag = 1 << 6,    // A conversion follows the earlier writes even if it keeps its mode.
   kUnorderedFlag = 1 << 7,  // The write barrier ignores this write or conversion.
   // The session gets a reply when the operation is accepted or refused. Without this flag only a
   // refusal is reported: as a reply to a session's port, or as the final event to a queue's.
@@ -179,6 +187,7 @@ struct Operation {
     set_flag(kPersistentFlag, options.persistent);
     set_flag(kFailIfRetainedFlag, options.fail_if_retained);
     set_flag(kOrphanFlag, options.adopt_orphan);
+    set_flag(kDurableFlag, options.release_data != nullptr);
     set_flag(kTimeoutFlag, options.timeout.has_value());
     argument = options.timeout ? options.timeout->count() : 0;
   }

@@ -17,6 +17,7 @@
 #include "deadlock/deadlock_detector.hpp"
 #include "engine/engine_config.hpp"
 #include "membership/membership.hpp"
+#include "pages/page.hpp"
 #include "protocol/lock_query.hpp"
 #include "protocol/lockspace_usage.hpp"
 #include "protocol/requester_observer.hpp"
@@ -99,6 +100,19 @@ class Engine {
   Result<ValueBlock> get_value(LockId lock);
   Status set_value(LockId lock, std::string_view bytes);
   Result<FencingToken> get_fencing_token(LockId lock);
+  // Stages the page, as set_value() does. Unless the result is true, the driver must keep the lock
+  // in PW or EX until `callback`. `target` gets `page_written`. The driver enforces the limit.
+  Result<bool> attach_page(LockId lock, const PageImage& image, EventTarget target,
+                           ProtectionCallback callback);
+  bool is_page_memory_full() const;
+  // After success, calls `callback` once, possibly at once, unless the node stops.
+  Status read_page(LockId lock, MonotonicTime deadline, PageCallback callback);
+  Status confirm_page_written(std::string_view name, std::uint64_t version);
+  // In the order of the names. The empty name precedes the first.
+  std::optional<UnwrittenPage> find_next_unwritten_page(std::string_view name) const;
+  CommitNumber get_commit_number() const;
+  // The application has issued `number`. An observer may call this.
+  Status raise_commit_number(CommitNumber number);
   Status prefetch_lock(std::string_view name, Mode mode);
   Status prefetch_release(LockId lock);
   Status locate(std::string_view name, EventTarget target);

@@ -24,6 +24,8 @@ inline constexpr RequestFlags kFailIfRetained = 128;
 // The application has converted the lock down, but disk writes still need its held mode. This
 // conversion has a position, and is not granted until an update repeats it without the flag.
 inline constexpr RequestFlags kBehindWrites = 256;
+// A new lock of a page, which is granted at once, also on a frozen resource. See PageLocks.
+inline constexpr RequestFlags kUnconditional = 0x4000;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {

@@ -66,7 +66,8 @@ void Master::relax_restriction(PoolIndex resource_index, bool is_frozen, ModeMas
   }
 }
 
-// A persistent lock may be a guard, which overlaps with its adopter for a moment.
+// A persistent lock may be a guard, which overlaps with its adopter for a moment. A page guard
+// overlaps with probes.
 bool Master::can_restore_lock(const Resource& resource, const RestoreMessage& message) const {
   const bool has_position = message.request && message.sequence != 0;
   const ModeMask conflicting_modes = get_conflict_mask(message.held_mode.value_or(Mode::NL));
@@ -77,8 +78,9 @@ bool Master::can_restore_lock(const Resource& resource, const RestoreMessage& me
   };
   return (resource.is_frozen || is_witnessed) && (message.held_mode || has_position) &&
          (!message.value || message.held_mode > Mode::CR) &&
-         (message.is_persistent || queues_.find_holder(resource.queues, message.range.value,
-                                                       conflicting_modes, excludes_others) == 0);
+         (message.is_persistent || message.route.name.starts_with(kPageGuardPrefix) ||
+          queues_.find_holder(resource.queues, message.range.value, conflicting_modes,
+                              excludes_others) == 0);
 }
 
 void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& message) {

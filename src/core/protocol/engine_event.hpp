@@ -15,6 +15,9 @@ struct EventTarget {
   std::uint32_t queue = 0;
 };
 
+// The events of the engine's own page locks go to NodeContext::page_events.
+inline constexpr std::uint32_t kPageEventQueue = UINT32_MAX;
+
 // Membership events and `fenced` have queue 0.
 struct EngineEvent {
   std::uint32_t queue = 0;

@@ -24,7 +24,10 @@ class FencingClock {
   FencingToken get_last_token() const { return last_token_; }
   std::uint64_t get_counter() const { return last_token_ % kCounterLimit; }
   // Whether the node must stop, so that the counter never reaches the next epoch's tokens.
-  bool is_exhausted() const { return get_counter() >= kCounterLimit / 4 * 3; }
+  bool is_exhausted() const { return is_exhausted(last_token_); }
+  static bool is_exhausted(FencingToken token) {
+    return token % kCounterLimit >= kCounterLimit / 4 * 3;
+  }
 
   void begin_epoch(std::uint32_t epoch) {
     last_token_ = std::max(last_token_, FencingToken{epoch} << kCounterBitCount);

@@ -29,6 +29,7 @@ struct NodeContext {
   FencingClock fencing_clock;
   Statistics statistics;
   RequesterObserver* observer = &default_requester_observer;
+  mutable std::vector<Event> page_events;  // An output, like `events`.
 
   NodeId get_local_node() const { return get_node(self); }
   // Notices in one slice. Each makes an application run, so it costs many record visits.
@@ -77,7 +78,9 @@ struct NodeContext {
     if (event.status == StatusCode::retryable && event.retry_cause == RetryCause::none) {
       event.retry_cause = get_stall_cause();
     }
-    if (target.queue != 0) {
+    if (target.queue == kPageEventQueue) [[unlikely]] {
+      page_events.push_back(event);
+    } else if (target.queue != 0) {
       event.context = target.context;
       events.push_back({target.queue, event});
     }

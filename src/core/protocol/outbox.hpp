@@ -11,6 +11,7 @@
 #include "base/short_bytes.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/frame.hpp"
+#include "protocol/page_messages.hpp"
 
 namespace interlock {
 
@@ -21,6 +22,12 @@ class Outbox {
   void set_local_node(NodeId node) { local_node_ = node; }
   // The cluster's active version. To send a later message or field is a failed check.
   void set_protocol_version(std::uint32_t version) { protocol_version_ = version; }
+
+  // Each node gets `number` before its next lock message.
+  void set_commit_number(CommitNumber number) {
+    commit_number_ = number;
+    outdated_nodes_ = ~get_node_bit(local_node_);
+  }
 
   // Appends the frame of `message` to `bytes`.
   template <typename Message>
@@ -47,6 +54,9 @@ class Outbox {
 
   template <typename Message>
   void send(NodeId node, const Message& message) {
+    if constexpr (is_lock_message(Message::kType)) {
+      update_commit_number(node);
+    }
     append_message(buffers_[node].bytes, message);
     pending_nodes_ |= get_node_bit(node);
     if (node != local_node_) {
@@ -65,6 +75,7 @@ class Outbox {
     if (frames.empty()) {
       return;
     }
+    update_commit_number(node);
     ByteQueue& bytes = buffers_[node].bytes;
     std::memcpy(bytes.reserve(frames.size()), frames.data(), frames.size());
     bytes.commit(frames.size());
@@ -135,6 +146,16 @@ class Outbox {
     std::uint64_t take_count = 0;
   };
 
+  void update_commit_number(NodeId node) {
+    if ((outdated_nodes_ & get_node_bit(node)) != 0) [[unlikely]] {
+      append_commit_number(node);
+    }
+  }
+  [[gnu::noinline]] void append_commit_number(NodeId node) {
+    outdated_nodes_ &= ~get_node_bit(node);
+    append_message(buffers_[node].bytes, CommitNumberMessage{commit_number_});
+  }
+
   void count_message(MessageType type) {
     ++sent_message_count_;
     ++counts_by_type_[type];
@@ -153,6 +174,8 @@ class Outbox {
   NodeMask aged_nodes_ = 0;
   NodeMask addressed_nodes_ = 0;
   NodeMask awaited_nodes_ = 0;
+  NodeMask outdated_nodes_ = 0;  // They have not been sent commit_number_.
+  CommitNumber commit_number_ = 0;
   NodeId local_node_ = 0;
   std::uint32_t protocol_version_ = kMinProtocolVersion;
   std::uint64_t sent_message_count_ = 0;

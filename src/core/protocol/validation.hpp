@@ -75,6 +75,12 @@ inline Status validate_mode_and_options(Mode mode, const RequestOptions& options
   return {};
 }
 
+inline Status validate_page_size(std::size_t size) {
+  return size == 0 || size > kMaxPageSize
+             ? make_argument_error("a page has 1 to {} bytes, not {}", kMaxPageSize, size)
+             : Status();
+}
+
 inline Status validate_label(std::string_view label) {
   return label.size() > kMaxLabelSize ? make_argument_error("a label has at most {} bytes, not {}",
                                                             kMaxLabelSize, label.size())

@@ -4,23 +4,9 @@
 #include <algorithm>
 
 #include "base/pool.hpp"
-#include "protocol/codec.hpp"
-#include "protocol/lock_messages.hpp"
+#include "protocol/value_field.hpp"
 
 namespace interlock {
-
-// Throws ProtocolError if `field` is longer than kMaxValueSize.
-inline ValueBlock make_value_block(const ValueField& field) {
-  ValueBlock value{.is_valid = field.has_value()};
-  if (field) {
-    if (field->size() > kMaxValueSize) {
-      throw ProtocolError("a value block is longer than 64 bytes");
-    }
-    value.size = field->size();
-    std::copy(field->begin(), field->end(), value.bytes.begin());
-  }
-  return value;
-}
 
 // Four bytes that stand for a value block. Only one with bytes has a pool record.
 enum class StoredValue : PoolIndex { invalid = 0, empty = UINT32_MAX };
@@ -34,7 +20,8 @@ class ValueStore {
   // The view is valid until `value` is next assigned or cleared.
   ValueField get_field(StoredValue value) const {
     if (has_bytes(value)) {
-      return blocks_[static_cast<PoolIndex>(value)].get_bytes();
+      const Block& block = blocks_[static_cast<PoolIndex>(value)];
+      return std::string_view(block.bytes.data(), block.size);
     }
     return value == StoredValue::empty ? ValueField("") : std::nullopt;
   }
@@ -62,17 +49,22 @@ class ValueStore {
   void trim_memory(TrimBudget& budget) { blocks_.trim_memory(budget); }
 
  private:
+  struct Block {
+    std::uint8_t size = 0;
+    std::array<char, sizeof(StampedValue)> bytes{};
+  };
+
   [[gnu::noinline]] StoredValue allocate_block(std::string_view bytes) {
-    const ValueBlock block = make_value_block(bytes);
+    check_value_field(bytes);
     const PoolIndex index = blocks_.allocate();
-    blocks_[index] = block;
+    blocks_[index].size = bytes.copy(blocks_[index].bytes.data(), bytes.size());
     return static_cast<StoredValue>(index);
   }
   [[gnu::noinline]] void free_block(StoredValue value) {
     blocks_.free(static_cast<PoolIndex>(value));
   }
 
-  Pool<ValueBlock> blocks_;
+  Pool<Block> blocks_;
 };
 
 }  // namespace interlock

@@ -557,7 +557,11 @@ Status Requester::set_value(LockId id, std::string_view bytes) {
   if (Status status = validate_value(bytes); !status.is_ok()) {
     return status;
   }
-  table_.stage_value(lock, bytes);
+  if (const std::optional<PageStamp> stamp = find_page_stamp(table_.get_latest_value(lock))) {
+    table_.stage_value(lock, make_stamped_value(*stamp, make_value_block(bytes)).get_field());
+  } else {
+    table_.stage_value(lock, bytes);
+  }
   return {};
 }
 

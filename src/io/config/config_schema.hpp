@@ -106,6 +106,7 @@ void visit_keys(RequesterLimits& limits, auto& visit) {
   visit("max_transaction_count", limits.max_transaction_count, 1, 100'000'000);
   visit("max_unanswered_request_count", limits.max_unanswered_request_count, 1, 16'000'000);
   visit("request_window", limits.request_window, 1, 1'000'000);
+  visit("max_page_memory_mib", limits.max_page_memory_mib, 1, 1'000'000);
   visit("is_load_control_enabled", limits.is_load_control_enabled);
 }
 

@@ -421,6 +421,7 @@ void ClientSession::handle_event(const Event& event) {
     case EventType::admitted:
     case EventType::prepared:
     case EventType::disk_completed:
+    case EventType::page_read:
     case EventType::released:
       if (reply_ && reply_->awaits_query) [[unlikely]] {
         return finish_lock_query(*reply_, event.status);

@@ -1,0 +1,45 @@
+// The operations of OperationExecutor that concern pages.
+#include "base/status_macros.hpp"
+#include "dispatch/operation_executor.hpp"
+
+namespace interlock::detail {
+
+Status OperationExecutor::request_grant_data() {
+  if (operation_.port == 0) {  // The queue has been closed.
+    MappedDataSlot(client_, operation_).slot.is_done = 1;
+  } else if (operation_.type == OperationType::read_page) {
+    return context_.grant_data.read_page(client_, operation_, get_lock());
+  } else {
+    context_.grant_data.add_request(client_, operation_);
+  }
+  return {};
+}
+
+// Until the page has its locks, it counts as a write that the release or the conversion follows.
+Status OperationExecutor::attach_page() {
+  const auto [slot, bytes] = MappedDataSlot(client_, operation_);
+  const PortId scope = operation_.notice_port != 0 ? operation_.notice_port : session_->port.id;
+  const CompletedWrite write{&client_, scope, client_.write_barrier.get_next_write_number()};
+  const Result<bool> has_locks = engine_.attach_page(
+      get_lock(), {bytes, operation_.argument, operation_.has_flag(kDurableFlag)},
+      {decode_context(operation_.notice_context), operation_.notice_port},
+      [&context = context_, write] { context.completed_writes.push_back(write); });
+  slot.is_done = 1;
+  INTERLOCK_RETURN_IF_ERROR(has_locks.get_status());
+  if (!*has_locks) {
+    client_.write_barrier.begin_write(scope);
+    ++client_.disk_operation_count;
+  }
+  return {};
+}
+
+UnwrittenPageReply OperationExecutor::find_unwritten_page() const {
+  UnwrittenPageReply reply;
+  if (const std::optional<UnwrittenPage> page = engine_.find_next_unwritten_page(payload_)) {
+    reply.version = page->version;
+    reply.name_size = page->name.copy(reply.name.data(), reply.name.size());
+  }
+  return reply;
+}
+
+}  // namespace interlock::detail

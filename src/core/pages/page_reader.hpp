@@ -1,0 +1,70 @@
+// Finds the page of a held lock, or the reason why there is none.
+#pragma once
+
+#include <set>
+
+#include "pages/page_store.hpp"
+
+namespace interlock {
+
+// A read passes through these steps until one decides:
+//
+//   1. fetch   The lock has a stamp: a copy with it, here or at its writer, is `current`.
+//   2. probe   No node has a guard: the page is `on_disk`.
+//   3. survey  Each member sends the copy with the stamp, or else its unwritten one.
+//
+// Only an equal stamp makes a page `current`. Not thread-safe.
+class PageReader {
+ public:
+  PageReader(NodeContext& context, PageLocks& locks, PageStore& store)
+      : context_(context), locks_(locks), store_(store) {}
+
+  // Ends with one call of `callback`: PageState::unknown at `deadline`.
+  void start_read(const std::string& name, std::optional<PageStamp> stamp, MonotonicTime deadline,
+                  PageCallback callback);
+  // `page` may be null, and `query` 0.
+  void handle_page(MemberId sender, std::uint64_t query, const std::string& name,
+                   const SharedPage& page);
+  // For a new epoch. Repeats the steps that await a departed member, or may lack a new one.
+  void install_view();
+  MonotonicTime get_next_deadline() const {
+    return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+  }
+  void run_timers();
+
+ private:
+  // A probe of a frozen resource may wait for the recovery that is reading.
+  static constexpr Duration kProbeTimeout = std::chrono::milliseconds(200);
+
+  enum class Step : std::uint8_t { fetch, probe, survey };
+
+  struct Read {
+    std::string name;
+    std::optional<PageStamp> stamp;
+    MonotonicTime deadline;
+    PageCallback callback;
+    Step step = Step::fetch;
+    MonotonicTime step_deadline;
+    NodeMask awaited_nodes = 0;
+    LockId probe = LockId::none;
+    SharedPage newest_page;
+  };
+  // By query. Each step has a new one, so that no answer to an earlier step counts.
+  using Reads = std::map<std::uint64_t, Read>;
+
+  Reads::iterator begin_step(Read read, Step step, MonotonicTime step_deadline);
+  Read take_read(Reads::iterator entry);
+  void start_fetch(Read read, PageStamp stamp);
+  void start_probe(Read read);
+  void start_survey(Read read);
+  void finish_survey(const Read& read) const;
+
+  NodeContext& context_;
+  PageLocks& locks_;
+  PageStore& store_;
+  Reads reads_;
+  std::set<std::pair<MonotonicTime, std::uint64_t>> deadlines_;
+  std::uint64_t last_query_ = 0;
+};
+
+}  // namespace interlock
