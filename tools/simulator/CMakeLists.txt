@@ -51,7 +51,8 @@ interlock_add_test(simulation SOURCES tests/simulation_test.cpp
 interlock_add_test(voter_protocol SOURCES tests/arbiter_random_test.cpp tests/voter_fault_test.cpp
                    tests/voter_recovery_test.cpp
                    LIBRARIES interlock_simulator)
-interlock_add_test(page_protocol SOURCES tests/page_random_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(page_protocol SOURCES tests/page_random_test.cpp tests/page_transfer_test.cpp
+                   LIBRARIES interlock_simulator)
 set(seed_count 5000)
 if(INTERLOCK_SANITIZER)
   set(seed_count 400)
@@ -63,7 +64,7 @@ if(TARGET voter_protocol_test) # The ThreadSanitizer build omits it.
                              INTERLOCK_ARBITER_SEED_COUNT=${arbiter_seed_count})
 endif()
 if(TARGET page_protocol_test)
-  math(EXPR page_seed_count "${seed_count} / 20")
+  math(EXPR page_seed_count "${seed_count} / 25")
   target_compile_definitions(page_protocol_test PRIVATE INTERLOCK_PAGE_SEED_COUNT=${page_seed_count})
 endif()
 if(NOT INTERLOCK_SANITIZER) # A sanitizer's own memory dominates the resident size.

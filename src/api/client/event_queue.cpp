@@ -120,6 +120,7 @@ EventQueue::~EventQueue() {
     ClientSession& session = *client_->get_session();
     static_cast<void>(session.call_engine({.type = OperationType::unsubscribe, .argument = port_}));
     watched_descriptor_ = -1;
+    pending_.discard_grant_data();
     for (Event event; pending_.has_disk_operations();) {
       poll({&event, 1}, Duration::max());
     }

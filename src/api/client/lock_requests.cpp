@@ -321,9 +321,6 @@ void receive_failure(Client& client, const LockRequestRecord& request) {
 }
 
 void discard_outcome(Client& client, const LockRequestRecord& request) {
-  if (request.data_slot != 0) {
-    finish_grant_slot(client, request.data_slot, /*is_delivered=*/false);
-  }
   if (request.is_adoption && find_lock_transaction(client, request.lock)) {
     confirm_grant(client, request.lock);
   }

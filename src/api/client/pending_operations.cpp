@@ -64,7 +64,7 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
       --client_.get_write_count();
     }
   }
-  if (event.type == EventType::page_read) [[unlikely]] {
+  if (event.type == EventType::page_read && operation.request.data_slot != 0) [[unlikely]] {
     finish_grant_slot(client_, std::exchange(operation.request.data_slot, 0),
                       event.status == StatusCode::ok);
   }
@@ -102,9 +102,18 @@ void PendingOperations::deliver_events(std::span<Event> events) {
     if (event.type == EventType::failed || !can_write_value(request.mode)) {
       event.fencing_token = 0;
     }
+    operation.request.data_slot = 0;
     operation.is_buffered = false;
     free_if_finished(index);
   }
+}
+
+void PendingOperations::discard_grant_data() {
+  operations_.visit_all([this](PoolIndex index) {
+    if (const DataSlotId slot = std::exchange(operations_[index].request.data_slot, 0)) {
+      finish_grant_slot(client_, slot, /*is_delivered=*/false);
+    }
+  });
 }
 
 void PendingOperations::discard_outcomes() {
@@ -112,8 +121,6 @@ void PendingOperations::discard_outcomes() {
     const PendingOperation& operation = operations_[index];
     if (is_lock_request(operation) && (operation.is_buffered || !operation.is_abandoned)) {
       discard_outcome(client_, operation.request);
-    } else if (operation.type == OperationType::read_page) {
-      finish_grant_slot(client_, operation.request.data_slot, /*is_delivered=*/false);
     }
   });
 }

@@ -45,7 +45,8 @@ class PendingOperations {
   // Gives `events`, which have left the buffer, the form in which the application receives them.
   void deliver_events(std::span<Event> events);
   void defer_exchange_confirmation() { confirms_exchanges_ = false; }
-  // For the destruction of the queue.
+  // These two are for the destruction of the queue. After the first, no GrantData is written.
+  void discard_grant_data();
   void discard_outcomes();
   // Ends the requests whose RequestLimit::get_abandon_time() has come, and returns the next such
   // time.

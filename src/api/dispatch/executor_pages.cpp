@@ -18,7 +18,7 @@ Status OperationExecutor::request_grant_data() {
 // Until the page has its locks, it counts as a write that the release or the conversion follows.
 Status OperationExecutor::attach_page() {
   const auto [slot, bytes] = MappedDataSlot(client_, operation_);
-  const PortId scope = operation_.notice_port != 0 ? operation_.notice_port : session_->port.id;
+  const PortId scope = WriteBarrier::get_page_scope(operation_.lock);
   const CompletedWrite write{&client_, scope, client_.write_barrier.get_next_write_number()};
   const Result<bool> has_locks = engine_.attach_page(
       get_lock(), {bytes, operation_.argument, operation_.has_flag(kDurableFlag)},

@@ -280,8 +280,12 @@ bool OperationExecutor::defer_end(HandleBinding& binding) {
 
 [[gnu::noinline]] Operation* OperationExecutor::defer_in_scope(const HandleBinding& binding) {
   WriteBarrier& barrier = client_.write_barrier;
-  const PortId scope =
+  PortId scope =
       binding.has_deferred_conversion ? WriteBarrier::kAllQueues : operation_.notice_port;
+  if (const PortId page_scope = WriteBarrier::get_page_scope(operation_.lock);
+      barrier.has_writes(page_scope)) {
+    scope = barrier.has_writes(scope) ? WriteBarrier::kAllQueues : page_scope;
+  }
   if (!barrier.has_writes(scope)) {
     return nullptr;
   }

@@ -16,6 +16,9 @@ class WriteBarrier {
  public:
   static constexpr PortId kAllQueues = 0;
 
+  // The scope of a page that waits for its guard, so that it delays no other lock of its queue.
+  static PortId get_page_scope(Handle lock) { return ~get_handle_index(lock); }
+
   bool has_writes(PortId scope) const { return !scopes_.empty() && scopes_.contains(scope); }
 
   std::uint64_t get_next_write_number() const { return last_write_number_ + 1; }

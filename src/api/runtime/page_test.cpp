@@ -241,6 +241,27 @@ TEST_P(PageTest, GrantThatAwaitsItsPageKeepsTheOrderOfEvents) {
   set_send_delay(nodes_[0], 0ms);
 }
 
+TEST_P(PageTest, OnlyItsOwnReleaseWaitsForThePagesLocks) {
+  CompletionQueue queue = create_queue(0);
+  CompletionQueue other_queue = create_queue(0);
+  Lock page_lock = get_value(get_node(0).acquire("@1/page", Mode::EX));
+  Lock row_lock = get_value(get_node(0).acquire("@0/row", Mode::EX));
+  set_blocked_peers(nodes_[0], get_node_bit(1));
+  const ReleaseData data = make_page_data("bytes", 1);
+  EXPECT_OK(
+      queue.request_conversion(page_lock.get_id(), Mode::EX, {.release_data = &data}, nullptr));
+  EXPECT_OK(other_queue.request_conversion(page_lock.get_id(), Mode::NL, {}, nullptr));
+  EXPECT_OK(queue.release(row_lock.get_id(), {.acknowledge = true}, nullptr));
+  EXPECT_EQ(skip_to_event(queue, EventType::released).lock, row_lock.get_id());
+  Event event;
+  EXPECT_EQ(other_queue.take_events({&event, 1}), 0);
+  set_blocked_peers(nodes_[0], 0);
+  EXPECT_EQ(take_event(other_queue).mode, Mode::NL);
+  PageFrame frame;
+  EXPECT_OK(lock_page(2, "@1/page", Mode::PR, frame).release());
+  EXPECT_EQ(frame.get_page(), "bytes");
+}
+
 TEST_P(PageTest, FailedRequestLeavesGrantDataUntouched) {
   const Lock holder = acquire_lock(0, "page");
   PageFrame frame;
@@ -252,6 +273,20 @@ TEST_P(PageTest, FailedRequestLeavesGrantDataUntouched) {
               StatusCode::conflict);
   }
   EXPECT_EQ(frame.data.page_version, 99);
+}
+
+TEST_P(PageTest, DestroyedQueueWritesNoGrantData) {
+  write_page(0, "page", make_page_data("bytes", 1));
+  PageFrame frame;
+  std::array<std::byte, 512> disk_buffer{};
+  {
+    CompletionQueue queue = create_queue(0);
+    EXPECT_OK(queue.request_lock(nullptr, "page", Mode::PR, {.grant_data = &frame.data}, nullptr));
+    PageFrame other_frame;
+    EXPECT_OK(lock_page(0, "page", Mode::PR, other_frame).release());
+    EXPECT_OK(queue.read_disk(0, disk_buffer, nullptr));  // The destructor polls until it ends.
+  }
+  EXPECT_EQ(frame.data.page_size, 0);
 }
 
 TEST_P(PageTest, PageOutlivesTheProcessThatAttachedIt) {

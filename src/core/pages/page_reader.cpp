@@ -25,8 +25,13 @@ PageReader::Read PageReader::take_read(Reads::iterator entry) {
   return std::move(reads_.extract(entry).mapped());
 }
 
+bool PageReader::can_fetch(PageStamp stamp) const {
+  return stamp.writer != context_.self && context_.view.contains(stamp.writer) &&
+         !context_.view.is_demoted(get_node(stamp.writer));
+}
+
 void PageReader::start_fetch(Read read, PageStamp stamp) {
-  if (stamp.writer == context_.self || !context_.view.contains(stamp.writer)) {
+  if (!can_fetch(stamp)) {
     return start_probe(std::move(read));
   }
   read.awaited_nodes = get_node_bit(get_node(stamp.writer));
@@ -97,8 +102,7 @@ void PageReader::install_view() {
     const Read& read = entry->second;
     if (read.step == Step::survey) {
       start_survey(take_read(entry));
-    } else if (read.step == Step::fetch &&
-               !context_.view.contains(read.stamp.value_or(PageStamp()).writer)) {
+    } else if (read.step == Step::fetch && !can_fetch(read.stamp.value_or(PageStamp()))) {
       start_probe(take_read(entry));
     }
   }

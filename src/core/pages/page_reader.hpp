@@ -54,6 +54,8 @@ class PageReader {
 
   Reads::iterator begin_step(Read read, Step step, MonotonicTime step_deadline);
   Read take_read(Reads::iterator entry);
+  // A demoted writer may be silent, and the disk or another member may have its page.
+  bool can_fetch(PageStamp stamp) const;
   void start_fetch(Read read, PageStamp stamp);
   void start_probe(Read read);
   void start_survey(Read read);

@@ -32,6 +32,9 @@ Result<std::string> PageService::attach_page(LockId id, const PageImage& image,
   if (lock == 0) {
     return make_unknown_lock_error(id);
   }
+  if (!table_.get_range(lock).is_whole()) {
+    return make_lock_error(id, "has a range, and so no page");
+  }
   if (!can_write_value(table_[lock].held_mode.value_or(Mode::NL))) {
     return make_lock_error(id, "must hold PW or EX to attach a page");
   }

@@ -6,7 +6,10 @@ namespace {
 constexpr std::uint32_t kPageSessionQueue = 1;
 constexpr int kPageSessionsPerNode = 2;
 
-std::string get_page_name(std::size_t index) { return fmt::format("page/{}", index); }
+// A name of node 1 has no witness, so it is frozen while that node is silent or unrecovered.
+std::string get_page_name(std::size_t index) {
+  return fmt::format("{}page/{}", index % 8 == 2 ? "@1/" : "", index);
+}
 
 std::string_view get_page_state_name(PageState state) {
   constexpr std::array kNames{"unknown", "current", "on_disk", "copy_or_disk", "awaits_recovery"};
