@@ -50,6 +50,16 @@ def write_trace(directory, text):
     return path
 
 
+def test_acquire_all_variant_commits_every_transaction_on_each_backend():
+    report = run_report(
+        f"--workload ticketing --acquire-all {SMALL_LOAD} --duration 1 --compare valkey"
+    )
+    for each in (report, *report["comparisons"]):
+        assert each["acquire_all"] and each["aborted_count"] == 0
+        assert 180 < each["committed_count"] == report["committed_count"]
+    assert "--acquire-all needs" in finish_bench(start_bench("--workload rows --acquire-all"), 2)
+
+
 def test_ticketing_reports_every_figure_on_each_backend(tmp_path):
     report = run_report(
         f"--workload ticketing {SMALL_LOAD} --duration 1 --history {tmp_path}"

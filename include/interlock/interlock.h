@@ -512,8 +512,9 @@ interlock_status interlock_transaction_acquire(interlock_transaction* transactio
                                                size_t name_size, interlock_mode mode,
                                                const interlock_request_options* options,
                                                interlock_lock_id* lock);
-/* Requests `count` locks in one round trip. If one fails, releases the others. They are granted in
- * any order, so two callers can deadlock even if both sort their names. */
+/* Acquires `count` locks, in one round trip if none is contended. If one fails, releases the
+ * others. It takes the locks in the byte order of their names, so such calls never deadlock with
+ * each other unless one repeats a name or its transaction holds other locks. */
 interlock_status interlock_transaction_acquire_all(
     interlock_transaction* transaction, const interlock_lock_specification* specifications,
     size_t count, const interlock_request_options* options, interlock_lock_id* locks);
@@ -594,6 +595,12 @@ interlock_status interlock_queue_request_locks(interlock_queue* queue,
                                                size_t count,
                                                const interlock_request_options* options,
                                                void* context, interlock_lock_id* locks);
+/* The same in the order of interlock_transaction_acquire_all(). If a request fails, those for later
+ * names end as CANCELLED, except among try-locks and adoptions. Granted locks stay held. */
+interlock_status interlock_queue_request_ordered_locks(
+    interlock_queue* queue, interlock_transaction* transaction,
+    const interlock_lock_specification* specifications, size_t count,
+    const interlock_request_options* options, void* context, interlock_lock_id* locks);
 /* Fails with INVALID_ARGUMENT until the outcome of the lock's previous request has been polled,
  * unless that was a cancelled up-conversion, or a plain conversion to the same or a lower mode. */
 interlock_status interlock_queue_request_conversion(interlock_queue* queue, interlock_lock_id lock,

@@ -106,9 +106,10 @@ class INTERLOCK_API Transaction {
 
   // Blocks until a new lock is granted.
   Result<LockId> acquire(std::string_view name, Mode mode, const RequestOptions& options = {});
-  // Requests every lock at once, in one round trip, and stores their IDs in `locks`, which must
-  // have the same size. If one fails, releases the others and returns that failure. The locks are
-  // granted in any order, so two callers can deadlock even if both sort their names.
+  // Acquires every lock, in one round trip if none is contended, and stores their IDs in `locks`,
+  // which must have the same size. If one fails, releases the others and returns that failure. It
+  // takes the locks in the byte order of their names, so such calls never deadlock with each other
+  // unless one repeats a name or its transaction holds other locks.
   Status acquire_all(std::span<const LockSpecification> specifications, std::span<LockId> locks,
                      const RequestOptions& options = {});
   // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock, but
@@ -203,6 +204,12 @@ class INTERLOCK_API CompletionQueue {
   // Accepts all the requests or none. Each then has its own events and outcome.
   Status request_locks(Transaction* transaction, std::span<const LockSpecification> specifications,
                        std::span<LockId> locks, const RequestOptions& options, void* context);
+  // The same in the order of Transaction::acquire_all(). If a request fails, those for later names
+  // end as `cancelled`, except among try-locks and adoptions. Granted locks stay held.
+  Status request_ordered_locks(Transaction* transaction,
+                               std::span<const LockSpecification> specifications,
+                               std::span<LockId> locks, const RequestOptions& options,
+                               void* context);
   // Fails with `invalid_argument` until the outcome of the lock's previous request has been polled,
   // unless that was a cancelled up-conversion, or a plain conversion to the same or a lower mode.
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options, void* context);

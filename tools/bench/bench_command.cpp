@@ -86,6 +86,8 @@ void add_load_options(CLI::App& command, bench::Options& options) {
                   "The mode of the locks that are taken before the run (NL)")
       ->type_name("MODE")
       ->transform(make_name_validator(kModeNames));
+  command.add_flag("--acquire-all", options.acquires_all,
+                   "Each transaction of ticketing requests its locks in one call");
   add_number(command, "--work-us", options.work_us, 0, 1e6,
              "CPU microseconds that each transaction uses after its last grant");
   add_number(command, "--round-trip-us", options.round_trip_us, 0, 1e4,

@@ -68,6 +68,7 @@ struct Options {
   Mode resident_mode = Mode::NL;
   std::uint32_t holder_count = 5000;
   std::optional<std::uint32_t> deadlock_size;
+  bool acquires_all = false;  // A transaction of `ticketing` requests its locks in one call.
   std::uint32_t work_us = 0;
   std::uint32_t round_trip_us = 0;  // Added to that of the network.
   double duration_seconds = 10;

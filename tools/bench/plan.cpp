@@ -349,6 +349,9 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
     plan.config_file = options.config_file;
     config = take_value(load_config(plan.config_file));
   }
+  require_usage(!options.acquires_all || (options.workload == WorkloadKind::ticketing &&
+                                          options.session_model == SessionModel::queue),
+                "--acquire-all needs ticketing and the session model queue");
   require_usage(options.region_count == 1 || has_seats(options.workload),
                 "--regions needs ticketing, or a workload that extends it");
   plan.name_encoding = options.name_encoding.value_or(

@@ -46,6 +46,7 @@ void add_parameters(json& report, const Plan& plan) {
   report["nodes"] = plan.node_count;
   report["sessions"] = plan.is_trace() ? json() : json(plan.session_count);
   report["regions"] = options.region_count;
+  report["acquire_all"] = options.acquires_all;
   report["names"] = kNameEncodingNames.at(static_cast<std::size_t>(plan.name_encoding));
   report["added_round_trip_us"] = options.round_trip_us;
   report["seed"] = options.seed;

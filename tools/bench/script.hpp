@@ -84,13 +84,15 @@ struct Script {
   std::uint64_t tag = 0;  // The workload's own: a group index, a session key or a seat index.
   // This many leading steps conflict with no request that the workload ever makes.
   std::uint32_t conflict_free_step_count = 0;
+  // This many leading steps are new locks, which one call requests together.
+  std::uint32_t grouped_step_count = 0;
   std::vector<Step> steps;
   fmt::basic_memory_buffer<char, 128> names;
 
   void clear_steps() {
     category = Category::main;
     ownership = Ownership::transaction;
-    conflict_free_step_count = 0;
+    conflict_free_step_count = grouped_step_count = 0;
     steps.clear();
     names.clear();
   }

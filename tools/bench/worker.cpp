@@ -29,14 +29,14 @@ constexpr Duration kStartDelay = 200ms;
 
 std::string describe_parameters(const Plan& plan) {
   const Options& options = plan.options;
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", sizeof(Results),
-                     options.round_trip_us, options.work_us, options.region_count,
-                     static_cast<int>(plan.name_encoding), static_cast<int>(options.workload),
-                     static_cast<int>(options.backend), plan.node_count, plan.session_count,
-                     static_cast<int>(options.session_model), plan.worker_count, plan.offered_rate,
-                     plan.resource_count, get_mode_name(options.resident_mode),
-                     options.holder_count, plan.deadlock_size, options.seed,
-                     plan.window_start / 1ms, plan.window_end / 1ms,
+  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}",
+                     sizeof(Results), options.acquires_all, options.round_trip_us, options.work_us,
+                     options.region_count, static_cast<int>(plan.name_encoding),
+                     static_cast<int>(options.workload), static_cast<int>(options.backend),
+                     plan.node_count, plan.session_count, static_cast<int>(options.session_model),
+                     plan.worker_count, plan.offered_rate, plan.resource_count,
+                     get_mode_name(options.resident_mode), options.holder_count, plan.deadlock_size,
+                     options.seed, plan.window_start / 1ms, plan.window_end / 1ms,
                      fmt::join(options.rate_changes, " "));
 }
 

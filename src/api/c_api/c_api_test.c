@@ -159,6 +159,13 @@ static void test_blocking_calls(void) {
   EXPECT_OK(interlock_node_release(nodes[1], locks[1], &kAcknowledge));
   EXPECT_INVALID(interlock_node_release(nodes[1], locks[1], NULL), "lock ID");
   commit_transaction(reader);
+
+  interlock_transaction* transaction = begin_transaction(1);
+  EXPECT_OK(
+      interlock_queue_request_ordered_locks(queues[1], transaction, both, 2, NULL, NULL, locks));
+  EXPECT(expect_event(queues[1], INTERLOCK_EVENT_GRANTED).lock == locks[0]);
+  EXPECT(expect_event(queues[1], INTERLOCK_EVENT_GRANTED).lock == locks[1]);
+  commit_transaction(transaction);
 }
 
 static void test_events(void) {

@@ -86,6 +86,18 @@ interlock_status interlock_queue_request_locks(interlock_queue* queue,
   });
 }
 
+interlock_status interlock_queue_request_ordered_locks(
+    interlock_queue* queue, interlock_transaction* transaction,
+    const interlock_lock_specification* specifications, size_t count,
+    const interlock_request_options* options, void* context, interlock_lock_id* locks) {
+  return run_call([&] {
+    return LockList(specifications, count, locks).run_request([&](auto requests, auto lock_ids) {
+      return unwrap(queue).request_ordered_locks(unwrap_optional(transaction), requests, lock_ids,
+                                                 convert_options(options), context);
+    });
+  });
+}
+
 interlock_status interlock_queue_request_conversion(interlock_queue* queue, interlock_lock_id lock,
                                                     interlock_mode mode,
                                                     const interlock_request_options* options,

@@ -73,10 +73,12 @@ Status request_all_locks(ClientSession& session, const BlockingRequest& request,
   {
     RequestSubmitter submitter(session, request.transaction, operation, limit);
     INTERLOCK_RETURN_IF_ERROR(submitter.validate_requests(specifications, request.options));
-    for (const LockSpecification& specification : specifications) {
+    const std::size_t base_index = batch.size();
+    batch.resize(base_index + specifications.size());
+    for (const std::size_t index : submitter.choose_order(specifications, /*is_ordered=*/true)) {
       const SubmittedRequest submitted =
-          *submitter.submit_request(specification, base_context + batch.size());
-      batch.push_back({submitted.record, submitted.is_granted});
+          *submitter.submit_request(specifications[index], base_context + base_index + index);
+      batch[base_index + index] = {submitted.record, submitted.is_granted};
       pending_count += submitted.is_granted ? 0 : 1;
     }
   }

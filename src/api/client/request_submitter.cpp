@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "client/fast_path.hpp"
 #include "client/lock_calls.hpp"
 #include "client/lock_data.hpp"
@@ -55,6 +58,23 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
                                        specifications.size(), "max_lock_count");
 }
 
+SubmissionOrder RequestSubmitter::choose_order(std::span<const LockSpecification> specifications,
+                                               bool is_ordered) {
+  SubmissionOrder indexes(specifications.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  if (is_ordered) {
+    const RequestOptions options = operation_.get_request_options();
+    is_sequence_ =
+        !options.no_wait && options.timeout != Duration::zero() && !operation_.is_adoption();
+  }
+  if (is_sequence_) {
+    std::ranges::sort(indexes, {}, [&](std::size_t index) {
+      return std::pair(specifications[index].name, index);
+    });
+  }
+  return indexes;
+}
+
 Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecification& specification,
                                                             std::uint64_t context) {
   const HashedName name(specification.name);
@@ -98,6 +118,10 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
     submit_grant_slot(session_, record.data_slot, operation, limit_);
   }
   session_.submit_operation(operation, name.bytes, &limit_);
+  if (is_sequence_) {
+    operation_.type = OperationType::request_next_lock;
+    allows_fast_path_ = false;  // Such a grant would precede that of this request.
+  }
   return SubmittedRequest{record};
 }
 

@@ -1,6 +1,8 @@
 // New lock requests, as the blocking and the asynchronous calls submit them.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "client/client_transaction.hpp"
 #include "client/lock_requests.hpp"
 
@@ -15,6 +17,8 @@ struct SubmittedRequest {
   // The request needs no engine, so no event follows. The caller checks the lease.
   bool is_granted = false;
 };
+
+using SubmissionOrder = boost::container::small_vector<std::size_t, 16>;
 
 // Holds the transaction's mutex, so the transaction ends either before or after all requests of one
 // call. Not thread-safe.
@@ -31,6 +35,10 @@ class RequestSubmitter {
   // Precedes submit_request(). Fails if any of the requests would be refused.
   Status validate_requests(std::span<const LockSpecification> specifications,
                            const RequestOptions& options);
+  // Follows validate_requests(). Returns the indexes of `specifications` in the order in which they
+  // must be submitted. With `is_ordered` that is the order of their names, and each request waits
+  // for the grant of the previous one, unless they are try-locks or adoptions.
+  SubmissionOrder choose_order(std::span<const LockSpecification> specifications, bool is_ordered);
   // Only a request with kHoldFlag can fail, and it waits for the engine if the transaction may have
   // a lock on the name.
   Result<SubmittedRequest> submit_request(const LockSpecification& specification,
@@ -59,6 +67,7 @@ class RequestSubmitter {
   const RequestLimit& limit_;
   GrantData* grant_data_ = nullptr;
   bool allows_fast_path_ = false;
+  bool is_sequence_ = false;
 };
 
 // Fails unless a call with `specification_count` requests has space for as many IDs in `locks`.

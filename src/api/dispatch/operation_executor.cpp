@@ -70,6 +70,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
 [[gnu::noinline]] Status OperationExecutor::run_operation() {
   switch (operation_.type) {
     case OperationType::request_lock:
+    case OperationType::request_next_lock:
       return request_lock();
     case OperationType::find_lock:
       return write_reply(Result(find_lock()));
@@ -248,8 +249,8 @@ Port& OperationExecutor::require_port(std::uint64_t id) const {
   return *port;
 }
 
-LockId OperationExecutor::get_lock() const {
-  const HandleBinding* const binding = client_.find_binding(operation_.lock, BindingType::lock);
+LockId OperationExecutor::find_engine_lock(Handle handle) const {
+  const HandleBinding* const binding = client_.find_binding(handle, BindingType::lock);
   return binding != nullptr ? binding->get_lock(engine_) : LockId::none;
 }
 
@@ -326,6 +327,14 @@ void OperationExecutor::expire_deferred() {
 
 Status OperationExecutor::request_lock() {
   const Handle handle = operation_.lock;
+  const Handle previous_handle = std::exchange(session_->last_requested_lock, handle);
+  std::optional<LockId> predecessor;
+  if (operation_.type == OperationType::request_next_lock) [[unlikely]] {
+    if (operation_.is_adoption()) {
+      throw SessionError("an adoption has a predecessor");
+    }
+    predecessor = find_engine_lock(previous_handle);
+  }
   client_.bind_lock(handle, operation_.transaction, operation_.mode, operation_.notice_context);
   const LockRequest request{
       .transaction = get_transaction(),
@@ -334,7 +343,8 @@ Status OperationExecutor::request_lock() {
       .options = operation_.get_request_options(),
       .target = get_target(),
       .notice_target = client_.make_notice_target(handle, operation_.notice_port),
-      .is_adoption = operation_.has_flag(kAdoptionFlag)};
+      .is_adoption = operation_.has_flag(kAdoptionFlag),
+      .predecessor = predecessor};
   if (request.is_adoption) [[unlikely]] {
     context_.adopted_locks.record_adoption(client_, handle, operation_.transaction);
   }

@@ -31,7 +31,8 @@ class OperationExecutor {
   Port& require_port(std::uint64_t id) const;
   EventTarget get_target() const { return {decode_context(operation_.context), operation_.port}; }
   // These return `none` for a handle that is not bound, which the engine then refuses.
-  LockId get_lock() const;
+  LockId find_engine_lock(Handle handle) const;
+  LockId get_lock() const { return find_engine_lock(operation_.lock); }
   TransactionHandle get_transaction() const;
   // The one check of every operation that ends or lowers a mode of `binding`, which is a lock or a
   // transaction. If the operation has to wait for earlier writes, returns its copy that will be run

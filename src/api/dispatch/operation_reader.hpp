@@ -31,6 +31,7 @@ struct SessionState {
   bool is_active = false;  // See ActiveSessions.
   std::uint32_t idle_scan_count = 0;
   SessionCounts collected_counts;
+  Handle last_requested_lock = 0;  // See OperationType::request_next_lock.
   std::shared_ptr<EncodedList<RetainedLock>> retained_locks;  // The rest of its latest list.
 };
 

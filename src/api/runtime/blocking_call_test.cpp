@@ -97,6 +97,28 @@ TEST_F(BlockingCallTest, AcquireAllTakesEveryLockOrNone) {
   EXPECT_CODE(transaction.acquire_all(specifications, std::span(locks).first(2)), invalid_argument);
 }
 
+TEST_F(BlockingCallTest, ConcurrentAcquireAllCallsNeverDeadlock) {
+  const auto run_session = [this](NodeId node) {
+    std::array<LockSpecification, 4> specifications{
+        {{"@0/a", Mode::EX}, {"@1/b", Mode::EX}, {"@2/c", Mode::EX}, {"table", Mode::CW}}};
+    std::array<LockId, 4> locks{};
+    for (int count = 0; count < 200; ++count) {
+      std::ranges::next_permutation(specifications, {}, &LockSpecification::name);
+      Transaction transaction = begin_transaction(node);
+      EXPECT_OK(transaction.acquire_all(specifications, locks));
+      for (std::size_t index = 0; index < locks.size(); ++index) {
+        EXPECT_EQ(nodes_[node].get_fencing_token(locks[index]).is_ok(),
+                  specifications[index].mode == Mode::EX);
+      }
+      EXPECT_OK(transaction.end());
+    }
+  };
+  std::vector<std::jthread> sessions;
+  for (NodeId index = 0; index < 6; ++index) {
+    sessions.emplace_back(run_session, index % 3);
+  }
+}
+
 TEST_F(BlockingCallTest, DeadlockEndsExactlyOneCall) {
   std::array transactions{begin_transaction(0), begin_transaction(1)};
   EXPECT_OK(transactions[0].acquire("a", Mode::EX));

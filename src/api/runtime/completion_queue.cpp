@@ -25,7 +25,7 @@ using detail::OperationType;
 // Submits each of `specifications` with `operation`, and passes its result to store(index, hold).
 template <typename Store>
 Status submit_requests(EventQueue& queue, const Transaction* transaction, Operation operation,
-                       std::span<const LockSpecification> specifications,
+                       std::span<const LockSpecification> specifications, bool is_ordered,
                        const RequestOptions& options, void* context, Store&& store) {
   detail::Client& client = queue.get_client();
   const auto state = HandleAccess::get_transaction(client, transaction);
@@ -43,7 +43,7 @@ Status submit_requests(EventQueue& queue, const Transaction* transaction, Operat
   }
   const detail::Client::FailureGuard failure_guard(client);
   detail::PendingOperations& pending = submission.get_pending();
-  for (std::size_t index = 0; index < specifications.size(); ++index) {
+  for (const std::size_t index : submitter.choose_order(specifications, is_ordered)) {
     const PoolIndex pending_index =
         submission.add_operation({OperationType::request_lock, context, {.limit = limit}});
     const auto request = submitter.submit_request(specifications[index], pending_index);
@@ -64,10 +64,21 @@ Result<HoldResult> submit_request(EventQueue& queue, const Transaction* transact
                                   const Operation& operation, LockSpecification specification,
                                   const RequestOptions& options, void* context) {
   HoldResult result;
-  INTERLOCK_RETURN_IF_ERROR(
-      submit_requests(queue, transaction, operation, {&specification, 1}, options, context,
-                      [&](std::size_t, const HoldResult& hold) { result = hold; }));
+  INTERLOCK_RETURN_IF_ERROR(submit_requests(
+      queue, transaction, operation, {&specification, 1}, /*is_ordered=*/false, options, context,
+      [&](std::size_t, const HoldResult& hold) { result = hold; }));
   return result;
+}
+
+Status submit_lock_list(EventQueue& queue, const Transaction* transaction,
+                        std::span<const LockSpecification> specifications, bool is_ordered,
+                        std::span<LockId> locks, const RequestOptions& options, void* context) {
+  const posix::CancellationGuard cancellation_guard;
+  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_ids(specifications.size(), locks));
+  return submit_requests(
+      queue, transaction, {.type = OperationType::request_lock}, specifications, is_ordered,
+      options, context,
+      [&](std::size_t index, const HoldResult& hold) { locks[index] = hold.lock; });
 }
 
 // `operation` has the options and the port.
@@ -198,11 +209,16 @@ Status CompletionQueue::request_locks(Transaction* transaction,
                                       std::span<const LockSpecification> specifications,
                                       std::span<LockId> locks, const RequestOptions& options,
                                       void* context) {
-  const posix::CancellationGuard cancellation_guard;
-  INTERLOCK_RETURN_IF_ERROR(detail::prepare_lock_ids(specifications.size(), locks));
-  return submit_requests(
-      *queue_, transaction, {.type = OperationType::request_lock}, specifications, options, context,
-      [&](std::size_t index, const HoldResult& hold) { locks[index] = hold.lock; });
+  return submit_lock_list(*queue_, transaction, specifications, /*is_ordered=*/false, locks,
+                          options, context);
+}
+
+Status CompletionQueue::request_ordered_locks(Transaction* transaction,
+                                              std::span<const LockSpecification> specifications,
+                                              std::span<LockId> locks,
+                                              const RequestOptions& options, void* context) {
+  return submit_lock_list(*queue_, transaction, specifications, /*is_ordered=*/true, locks, options,
+                          context);
 }
 
 Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,

@@ -62,6 +62,25 @@ TEST_F(CompletionQueueTest, RequestLocksAcceptsAllOrNone) {
   EXPECT_THAT(granted_locks, testing::UnorderedElementsAreArray(locks));
 }
 
+TEST_F(CompletionQueueTest, FailedOrderedRequestCancelsThoseForLaterNames) {
+  const Lock holder = acquire_lock(1, "@1/b");
+  CompletionQueue queue = create_queue(0);
+  const std::array<LockSpecification, 3> specifications{
+      {{"@2/c", Mode::EX}, {"@1/b", Mode::EX}, {"@0/a", Mode::EX}}};
+  std::array<LockId, 3> locks{};
+  EXPECT_OK(queue.request_ordered_locks(nullptr, specifications, locks, {}, nullptr));
+  EXPECT_EQ(skip_to_event(queue, EventType::granted).lock, locks[2]);
+  EXPECT_EQ(skip_to_event(queue, EventType::queued).lock, locks[1]);
+  EXPECT_TRUE(is_free(2, "@2/c"));
+
+  EXPECT_TRUE(get_value(nodes_[0].cancel(locks[1])));
+  EXPECT_EQ(skip_to_event(queue, EventType::failed).lock, locks[1]);
+  const Event last_outcome = skip_to_event(queue, EventType::failed);
+  EXPECT_EQ(last_outcome.lock, locks[0]);
+  EXPECT_EQ(last_outcome.status, StatusCode::cancelled);
+  EXPECT_FALSE(is_free(2, "@0/a"));
+}
+
 TEST_F(CompletionQueueTest, DescriptorIsReadableWhileEventsWait) {
   CompletionQueue queue = create_queue(0);
   const int descriptor = queue.get_file_descriptor();

@@ -97,12 +97,15 @@ enum class OperationType : std::uint8_t {
   attach_page,           // lock, argument (version), notice_*. With kDurableFlag it is on the disk.
   confirm_page_written,  // argument (version), payload (name).
   find_unwritten_page,   // payload (the previous name) -> UnwrittenPageReply.
+  // As request_lock, but it waits for the grant of the session's previous request of either type.
+  request_next_lock,
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
 constexpr std::optional<EventType> get_failure_event_type(OperationType type) {
   switch (type) {
     case OperationType::request_lock:
+    case OperationType::request_next_lock:
     case OperationType::convert:
       return EventType::failed;
     case OperationType::release:
@@ -175,7 +178,8 @@ struct Operation {
   }
   // The `size` of such an operation is the time of its call, on the node's clock.
   bool is_request() const {
-    return type == OperationType::request_lock || type == OperationType::convert;
+    return type == OperationType::request_lock || type == OperationType::request_next_lock ||
+           type == OperationType::convert;
   }
   // For a new lock.
   bool is_adoption() const { return has_flag(kAdoptionFlag) || has_flag(kOrphanFlag); }

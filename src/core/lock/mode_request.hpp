@@ -26,6 +26,8 @@ inline constexpr RequestFlags kFailIfRetained = 128;
 inline constexpr RequestFlags kBehindWrites = 256;
 // A new lock of a page, which is granted at once, also on a frozen resource. See PageLocks.
 inline constexpr RequestFlags kUnconditional = 0x4000;
+// Since version 8, with kReservation: the application has already requested the lock.
+inline constexpr RequestFlags kClaimed = 0x8000;
 
 // One request of one lock. An answer to any attempt but the latest is ignored.
 struct ModeRequest {

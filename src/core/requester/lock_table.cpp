@@ -172,7 +172,7 @@ RequestRecord& LockTable::create_request(LockIndex lock, Mode mode, const Reques
   request.lock = lock;
   request.number_ = ++last_request_number_;
   request.target = target;
-  request.start_time = context_.now;
+  request.start_time = request.dispatch_time = context_.now;
   if (has_zero_timeout && !options.no_wait) {
     request.conflict_status = StatusCode::timeout;
   }
@@ -200,7 +200,7 @@ RequestRecord& LockTable::create_request(LockIndex lock, Mode mode, const Reques
 
 void LockTable::set_request_state(LockIndex lock, RequestState state) {
   RequestRecord& request = get_request(lock);
-  if (state == RequestState::queued && !std::exchange(request.was_queued_, true)) {
+  if (state == RequestState::queued && std::exchange(request.is_in_unqueued_list_, false)) {
     unqueued_requests_.erase(requests_, locks_[lock].request);
   }
   if (request.state_ == RequestState::queued) {
@@ -234,7 +234,7 @@ void LockTable::end_request(LockIndex lock, bool is_granted) {
   RequestRecord& request = requests_[index];
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
-  } else if (!request.was_queued_) {
+  } else if (request.is_in_unqueued_list_) {
     unqueued_requests_.erase(requests_, index);
   }
   if (request.state_ == RequestState::undelivered) [[unlikely]] {

@@ -56,6 +56,17 @@ class LockTable {
   void set_request_state(LockIndex lock, RequestState state);
   // A queued request has learned that it waits for more.
   void record_new_edge() { wait_index_.record_edge_change(); }
+  // A suspended request is not among get_unqueued_requests(), since it awaits no master.
+  void suspend_request(LockIndex lock) {
+    get_request(lock).is_in_unqueued_list_ = false;
+    unqueued_requests_.erase(requests_, locks_[lock].request);
+  }
+  void resume_request(LockIndex lock) {
+    get_request(lock).is_in_unqueued_list_ = true;
+    get_request(lock).was_suspended = true;
+    get_request(lock).dispatch_time = context_.now;
+    unqueued_requests_.push_back(requests_, locks_[lock].request);
+  }
   // The lock's undelivered grant blocks requests for `blocked_modes`.
   void defer_notices(PoolIndex lock, ModeMask blocked_modes);
   // With `is_granted`, the lock then holds the requested mode.
@@ -185,7 +196,7 @@ class LockTable {
   // remaining locks of those that have ended.
   bool has_owned_write_lock() const;
   const Pool<RequestRecord>& get_requests() const { return requests_; }
-  // The requests that no master has queued yet, oldest first.
+  // The requests that no master has queued yet, by RequestRecord::dispatch_time.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
   const WaitIndex& get_wait_index() const { return wait_index_; }
   const TransactionTable& get_transactions() const { return transactions_; }

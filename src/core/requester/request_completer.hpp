@@ -4,6 +4,7 @@
 #include "requester/blocking_notifier.hpp"
 #include "requester/master_link.hpp"
 #include "requester/request_monitor.hpp"
+#include "requester/request_sequence.hpp"
 
 namespace interlock {
 
@@ -68,6 +69,7 @@ class RequestCompleter {
     }
   }
 
+  RequestSequences& get_sequences() { return sequences_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
 
   PersistentLockPublisher& get_publisher() { return link_.get_publisher(); }
@@ -93,6 +95,7 @@ class RequestCompleter {
   MasterLink& link_;
   BlockingNotifier& notifier_;
   RequestMonitor monitor_;
+  RequestSequences sequences_;
   std::deque<LockId> undelivered_grants_;
   std::vector<FinishedConversion> finished_conversions_;
 };

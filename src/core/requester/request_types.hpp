@@ -26,6 +26,9 @@ struct LockRequest {
   EventTarget notice_target;  // Receives blocking, for as long as the lock exists.
   bool is_adoption = false;   // See CompletionQueue::adopt_lock().
   RangeView range;
+  // The request waits for that lock's grant, and is cancelled if that lock has ended. See
+  // RequestSequences. Not for a try-lock or an adoption.
+  std::optional<LockId> predecessor;
 };
 
 struct TransactionRequest {

@@ -61,7 +61,8 @@ Result<LockId> Requester::request_lock(const LockRequest& request) {
   if (request.is_adoption) {
     table_.get_request(lock).request.flags |= kAdoption | kNoWait;
   }
-  if (Status status = dispatch_request(lock, name); !status.is_ok()) {
+  const bool is_suspended = request.predecessor && try_suspend_request(lock, *request.predecessor);
+  if (Status status = is_suspended ? Status() : dispatch_request(lock, name); !status.is_ok()) {
     table_.end_request(lock, false);
     link_.release_lock(lock, 0);
     return status;
@@ -113,7 +114,8 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     Admission& admission = admissions_[lockspace];
     if (record.get_state() == RequestState::created) {
       const RequestWindow& window = windows_[lockspace];
-      if (window.get_unanswered_count(node) >= limits_.max_unanswered_request_count) {
+      if (window.get_unanswered_count(node) >= limits_.max_unanswered_request_count &&
+          !record.was_suspended) {
         return quotas_.refuse_operation(lockspace, "max_unanswered_request_count",
                                         limits_.max_unanswered_request_count);
       }
@@ -143,7 +145,8 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     add_unsent_request(lock, name);
     return {};  // The answer to the reservation decides.
   } else {
-    grants_.set_grant(lock, GrantKind::release_right);
+    grants_.set_grant(lock, request.has_flag(kPersistent) ? GrantKind::provisional_mode
+                                                          : GrantKind::release_right);
     table_.get_transactions().record_remote_answer(lock);
   }
   ++context_.statistics.local_grant_count;
@@ -164,7 +167,7 @@ bool Requester::continues_transaction(PoolIndex lock) const {
                                                    NodeId node) {
   const LockspaceId lockspace = table_.get_lockspace(lock);
   RequestWindow& window = windows_[lockspace];
-  if (window.is_overloaded(node)) {
+  if (window.is_overloaded(node) && !table_.get_request(lock).was_suspended) {
     quotas_.count_refusal(lockspace, RetryCause::master_overload);
     return make_retryable_error(RetryCause::master_overload);
   }
@@ -610,7 +613,8 @@ Status Requester::prefetch_release(LockId id) {
 
 MonotonicTime Requester::get_next_deadline() const {
   if (transactions_.has_background_work() || notifier_.has_pending_notices() ||
-      completer_.can_deliver_grants() || unsent_requests_.has_changed_names()) {
+      completer_.can_deliver_grants() || unsent_requests_.has_changed_names() ||
+      has_due_sequence()) {
     return context_.now;
   }
   MonotonicTime deadline =

@@ -52,6 +52,10 @@ class Requester {
   Mode add_upgrade(LockId id, Mode mode);
   void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
 
+  // Follows each input and operation. Dispatches one slice of the due requests of sequences.
+  void advance_sequences();
+  bool has_due_sequence() const { return sequences_.has_due_request(); }
+
   MonotonicTime get_next_deadline() const;
   // Also runs one slice of each kind of background work, apart from the restoration.
   void run_timers();
@@ -90,6 +94,12 @@ class Requester {
  private:
   // Grants the request of a new lock locally or sends it, unless its window is full.
   Status dispatch_request(LockIndex lock, const HashedName& name);
+  // Returns false if the lock `predecessor_id` is granted. See RequestSequences.
+  bool try_suspend_request(LockIndex lock, LockId predecessor_id);
+  // Reserves the lock of a suspended request, if that can save a round trip. Returns false if its
+  // window is full, or an earlier call has returned true.
+  bool try_reserve_lock(PoolIndex lock);
+  void resume_request(LockIndex lock);
   // Whether the lock's request is the only one of a transaction that other nodes already serve.
   // A wait for the window would only prolong the locks of that transaction.
   bool continues_transaction(PoolIndex lock) const;
@@ -129,6 +139,7 @@ class Requester {
   UnsentRequestIndex& unsent_requests_ = link_.get_unsent_requests();
   BlockingNotifier notifier_{context_, table_, grants_};
   RequestCompleter completer_{context_, table_, grants_, link_, notifier_};
+  RequestSequences& sequences_ = completer_.get_sequences();
   PerLockspace<Admission> admissions_{[this](LockspaceId lockspace) {
     return Admission(context_, limits_, table_, completer_, lockspace);
   }};

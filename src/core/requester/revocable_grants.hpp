@@ -85,6 +85,12 @@ class RevocableGrants {
   // The reservation, which may still be requested, no longer expires. The caller assigns its lock.
   PoolIndex claim_reservation(const HashedName& name, Mode mode);
 
+  // The same for an application's lock whose request is suspended. The caller sends it.
+  void add_claimed_reservation(PoolIndex lock, Mode mode) {
+    set_grant(lock, GrantKind::reservation, GrantState::requested);
+    get_grant(lock).mode = mode;
+  }
+
   // Replaces the grant of an application's lock.
   void set_grant(PoolIndex lock, GrantKind kind, GrantState state = GrantState::open);
   void set_window_number(PoolIndex lock, std::uint64_t number) {

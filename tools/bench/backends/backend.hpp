@@ -7,6 +7,7 @@
 #include <functional>
 #include <interlock/interlock.hpp>
 
+#include "bench/failure.hpp"
 #include "bench/plan.hpp"
 
 namespace interlock::bench {
@@ -39,6 +40,16 @@ class Backend {
   // An accepted request ends in one `granted` or `failed` event.
   virtual Result<LockId> request_lock(Transaction* transaction, std::string_view name, Mode mode,
                                       bool no_wait, void* context) = 0;
+  // Accepts all of the requests or none. The default pipelines them.
+  virtual Status request_all_locks(Transaction* transaction,
+                                   std::span<const LockSpecification> specifications,
+                                   std::span<LockId> locks, void* context) {
+    for (std::size_t index = 0; index < locks.size(); ++index) {
+      const auto [name, mode] = specifications[index];
+      locks[index] = take_value(request_lock(transaction, name, mode, false, context));
+    }
+    return {};
+  }
   virtual Status request_conversion(LockId /*lock*/, Mode /*mode*/, void* /*context*/) {
     return {StatusCode::invalid_argument, "the backend has no conversions"};
   }

@@ -23,6 +23,11 @@ class InterlockBackend final : public Backend {
                               bool no_wait, void* context) override {
     return queue_.request_lock(transaction, name, mode, {.no_wait = no_wait}, context);
   }
+  Status request_all_locks(Transaction* transaction,
+                           std::span<const LockSpecification> specifications,
+                           std::span<LockId> locks, void* context) override {
+    return queue_.request_ordered_locks(transaction, specifications, locks, {}, context);
+  }
   Status request_conversion(LockId lock, Mode mode, void* context) override {
     return queue_.request_conversion(lock, mode, {}, context);
   }

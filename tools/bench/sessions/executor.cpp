@@ -76,7 +76,9 @@ void Executor::handle_events() {
     } else if ((event.type == EventType::granted || event.type == EventType::failed) &&
                session->source != nullptr) {
       now_ = read_clock();
-      complete_request(*session, event.status);
+      session->step_index < session->script.grouped_step_count
+          ? complete_grouped_request(*session, event.lock, event.status)
+          : complete_request(*session, event.status);
     } else if (event.type == EventType::admitted && session->source != nullptr) {
       now_ = read_clock();
       run_steps(*session);
@@ -205,6 +207,12 @@ void Executor::run_steps(Session& session) {
       backend_.prefetch_lock(session.script.get_name(step), step.mode);
       continue;
     }
+    if (session.step_index < session.script.grouped_step_count) {
+      if (const StatusCode status = request_grouped_locks(session); status != StatusCode::ok) {
+        complete_request(session, status);
+      }
+      return;
+    }
     const bool is_new_lock = step.is_new_lock();
     if (!is_new_lock && session.locks[step.lock_step_index] == LockId::none) {
       continue;  // Its try-lock was refused.
@@ -235,6 +243,44 @@ StatusCode Executor::request_lock(Session& session, const Step& step) {
     }
   }
   return lock.get_status().get_code();
+}
+
+StatusCode Executor::request_grouped_locks(Session& session) {
+  const Script& script = session.script;
+  grouped_specifications_.clear();
+  for (const Step& step : std::span(script.steps).first(script.grouped_step_count)) {
+    grouped_specifications_.push_back({script.get_name(step), step.mode});
+  }
+  const std::span locks = std::span(session.locks).first(script.grouped_step_count);
+  const Status status =
+      backend_.request_all_locks(session.has_transaction ? &session.transaction : nullptr,
+                                 grouped_specifications_, locks, &session);
+  for (std::size_t index = 0; status.is_ok() && history_ != nullptr && index < locks.size();
+       ++index) {
+    const auto [name, mode] = grouped_specifications_[index];
+    history_->record_request(now_, locks[index], session.transaction_id, name, mode);
+  }
+  session.group_status = StatusCode::ok;
+  return status.get_code();
+}
+
+// The step index counts the outcomes. The first failure takes effect with the last of them.
+void Executor::complete_grouped_request(Session& session, LockId lock, StatusCode status) {
+  if (status != StatusCode::ok) {
+    std::ranges::replace(session.locks, lock, LockId::none);
+    session.group_status = session.group_status == StatusCode::ok ? status : session.group_status;
+  }
+  const bool is_last = session.step_index + 1 == session.script.grouped_step_count;
+  progress_time_ = std::max(progress_time_, now_);
+  if (is_last || status == StatusCode::ok) {
+    meter_.record_request(session.script, session.step_index, session.step_start_time, now_,
+                          is_last ? session.group_status : status);
+  }
+  ++session.step_index;
+  if (is_last) {
+    session.group_status == StatusCode::ok ? run_steps(session)
+                                           : end_transaction(session, session.group_status);
+  }
 }
 
 StatusCode Executor::request_conversion(Session& session, const Step& step) {

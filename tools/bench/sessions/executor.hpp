@@ -37,6 +37,7 @@ class Executor final : public SessionRunner {
     TransactionId transaction_id;
     bool has_transaction = false;
     std::uint32_t step_index = 0;
+    StatusCode group_status = StatusCode::ok;  // The first failure of its grouped requests.
     std::vector<LockId> locks;  // By the index of the requesting step; none unless held or pending.
     MonotonicTime step_start_time;
     Duration think_time{};
@@ -58,6 +59,8 @@ class Executor final : public SessionRunner {
   void begin_transaction(Session& session);
   void run_steps(Session& session);
   StatusCode request_lock(Session& session, const Step& step);
+  StatusCode request_grouped_locks(Session& session);
+  void complete_grouped_request(Session& session, LockId lock, StatusCode status);
   StatusCode request_conversion(Session& session, const Step& step);
   void release_lock(Session& session, std::uint32_t lock_step_index);
   void start_think(Session& session, MonotonicTime deadline);
@@ -77,6 +80,7 @@ class Executor final : public SessionRunner {
   std::deque<Session> sessions_;
   std::vector<Session*> free_sessions_;
   std::priority_queue<Timer> timers_;
+  std::vector<LockSpecification> grouped_specifications_;
   std::array<Event, 256> event_buffer_;
   std::span<const Event> events_;
 

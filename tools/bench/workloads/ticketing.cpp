@@ -10,6 +10,8 @@ constexpr double kTrainZipfExponent = 0.9;
 constexpr double kFareUpdatesPerRegion = 10;  // Per second.
 // The mean of a booking's 4 + 2 * 2 requests and a query's 4.
 constexpr double kRequestsPerTransaction = 6;
+// A booking that requests its locks together takes its seats in EX at once.
+constexpr double kRequestsPerGroupedTransaction = 5;
 
 double get_fare_update_rate(const Plan& plan, double request_rate) {
   return std::min(kFareUpdatesPerRegion * plan.options.region_count, request_rate / 2);
@@ -17,7 +19,9 @@ double get_fare_update_rate(const Plan& plan, double request_rate) {
 
 double get_transaction_rate(const Plan& plan, double request_rate) {
   const double fare_update_rate = get_fare_update_rate(plan, request_rate);
-  return (request_rate - fare_update_rate) / kRequestsPerTransaction + fare_update_rate;
+  const double request_count =
+      plan.options.acquires_all ? kRequestsPerGroupedTransaction : kRequestsPerTransaction;
+  return (request_rate - fare_update_rate) / request_count + fare_update_rate;
 }
 
 class TicketingGenerator {
@@ -44,6 +48,10 @@ class TicketingGenerator {
     } else {
       add_query(script, train, draw_seats(2, random));
     }
+    if (plan.options.acquires_all) {
+      script.grouped_step_count = script.steps.size() - 1;  // All but the think step.
+      script.conflict_free_step_count = 0;
+    }
   }
 
  private:
@@ -59,7 +67,11 @@ class TicketingGenerator {
     script.conflict_free_step_count = has_ddl ? 1 : script.steps.size();
     script.add_lock(Mode::PR, "fare/", train);
     for (const std::uint64_t seat : seats) {
-      script.add_conversion(script.add_lock(Mode::PR, "seat/", train, "/", seat), Mode::EX);
+      if (context_.plan.options.acquires_all) {
+        script.add_lock(Mode::EX, "seat/", train, "/", seat);
+      } else {
+        script.add_conversion(script.add_lock(Mode::PR, "seat/", train, "/", seat), Mode::EX);
+      }
     }
     script.add_think(2ms);
   }

@@ -51,6 +51,24 @@ Lock& History::record_request(MemberId owner, TransactionNumber transaction, std
   return lock;
 }
 
+void History::record_predecessor(Lock& lock, Lock& predecessor) {
+  if (lock.request && predecessor.request) {
+    lock.request->predecessor = &predecessor;
+    predecessor.request->successor = &lock;
+  } else if (lock.request) {
+    lock.request->has_failed_predecessor = !predecessor.held_mode;
+  }
+}
+
+void History::resume_successor(const Lock& lock, bool is_granted) {
+  Lock* const successor = lock.request ? lock.request->successor : nullptr;
+  if (successor != nullptr && successor->request && successor->request->predecessor == &lock) {
+    successor->request->predecessor = nullptr;
+    successor->request->resume_time = model_.now.time;
+    successor->request->has_failed_predecessor = !is_granted;
+  }
+}
+
 void History::record_conversion(Lock& lock, Mode mode, const RequestOptions& options,
                                 bool invalidates_value) {
   begin_step();
@@ -218,6 +236,7 @@ void History::record_grant(Lock& lock, Mode mode, const std::optional<ValueBlock
     orphans_.record_acknowledgement(lock);
     notify_checkers(&Checker::handle_acknowledgement, lock);
   }
+  resume_successor(lock, true);
   end_request(lock);
 }
 
@@ -240,6 +259,7 @@ void History::record_failure(Lock& lock, StatusCode status, RetryCause cause) {
     orphans_.check_conflict(lock, request);
   }
   notify_checkers(&Checker::handle_failure, lock, request, status);
+  resume_successor(lock, false);
   end_request(lock);
 }
 

@@ -19,6 +19,8 @@ class History {
   Lock& record_request(MemberId owner, TransactionNumber transaction, std::string_view name,
                        Mode mode, const RequestOptions& options = {}, bool is_adoption = false,
                        const KeyRange& range = {});
+  // Follows record_request() of `lock`, which waits for the grant of `predecessor`.
+  void record_predecessor(Lock& lock, Lock& predecessor);
   void record_conversion(Lock& lock, Mode mode, const RequestOptions& options = {},
                          bool invalidates_value = false);
   // The pending request, if there is one, must now fail with `cancelled`.
@@ -96,6 +98,7 @@ class History {
   Request& submit_request(Lock& lock, RequestKind kind, Mode mode, const RequestOptions& options);
   void change_held_mode(Lock& lock, std::optional<Mode> mode);
   void end_hold(Lock& lock, bool invalidates_value);
+  void resume_successor(const Lock& lock, bool is_granted);
   void end_request(Lock& lock);
   void end_departed_lock(Lock& lock, bool is_adopted);
   void finish_change(Resource& resource);

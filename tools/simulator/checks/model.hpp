@@ -58,6 +58,8 @@ inline constexpr Duration kTryLockTimeout = 250ms;
 
 enum class RequestKind : std::uint8_t { new_lock, conversion, down_conversion, adoption };
 
+struct Lock;
+
 struct Request {
   RequestKind kind = RequestKind::new_lock;
   Mode mode = Mode::NL;
@@ -72,6 +74,11 @@ struct Request {
   Step last_blocked_step = 0;       // No master can have granted it before this step.
   const Member* grantor = nullptr;  // The master that has sent its grant, if it was queued.
   std::uint32_t epoch = 0;          // Of its owner's view at its submission.
+  // In a sequence: the previous lock until its outcome, and the next one.
+  const Lock* predecessor = nullptr;
+  Lock* successor = nullptr;
+  TrueTime resume_time{};  // Of that outcome.
+  bool has_failed_predecessor = false;
   bool is_cancelled = false;
   bool has_lowered_mode = false;
   RetryCause retry_cause = RetryCause::none;  // Of its failure.
@@ -79,6 +86,7 @@ struct Request {
   // It was submitted with a timeout of 0, and `options` are those of the equivalent try-lock.
   bool reports_conflict_as_timeout = false;
 
+  TrueTime get_start_time() const { return std::max(submitted.time, resume_time); }
   // Needs options.timeout. No timeout ends a request in its first 20 ms, unless it is queued.
   Duration get_effective_timeout() const {
     const Duration answer_time = queued ? queued->time - submitted.time : Duration::max();

@@ -16,6 +16,9 @@ class OrderChecker : public Checker {
 
   // Reported positions must agree with the order that the applications can observe.
   void handle_queued(const Lock& lock, const Request& request) override {
+    if (request.queued_event) {  // A position may be observed before earlier events.
+      check_predecessor(lock, request);
+    }
     visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
       if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
           earlier.sequence >= request.sequence && !may_precede_handover(lock, request, earlier)) {
@@ -27,6 +30,7 @@ class OrderChecker : public Checker {
 
   // A waiter whose grant may be in flight proves nothing, unless that grant would conflict.
   void handle_grant(const Lock& lock, const Request& request) override {
+    check_predecessor(lock, request);
     if (!request.is_subject_to_queue()) {
       return;
     }
@@ -57,6 +61,15 @@ class OrderChecker : public Checker {
   }
 
  private:
+  // A persistent grant lets its successor proceed while it waits for the log.
+  static void check_predecessor(const Lock& lock, const Request& request) {
+    if (!request.options.persistent &&
+        (request.predecessor != nullptr || request.has_failed_predecessor)) {
+      throw Violation("order", "{} proceeded without the grant of its predecessor",
+                      format_lock(lock));
+    }
+  }
+
   // Whether `request` may have reached a demoted node while that was still the master. `earlier`
   // had then reached only the successor.
   bool may_precede_handover(const Lock& lock, const Request& request,

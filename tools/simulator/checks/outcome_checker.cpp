@@ -77,8 +77,8 @@ class OutcomeChecker : public Checker {
         admission_delays_[lock.index] =
             model_.now.time + kDeadlineCheckInterval - request.submitted.time;
       }
-      if (!request.queued &&
-          model_.has_propagated(request.submitted.time,
+      if (!request.queued && request.predecessor == nullptr &&
+          model_.has_propagated(request.get_start_time(),
                                 model_.now.time - admission_delays_[lock.index])) {
         throw Violation("liveness", "{} has no answer in a stable cluster", format_lock(lock));
       }
@@ -124,7 +124,7 @@ class OutcomeChecker : public Checker {
                model_.now.time >= request.submitted.time +
                                       model_.get_min_true_duration(request.get_effective_timeout());
       case StatusCode::cancelled:
-        return request.is_cancelled;
+        return request.is_cancelled || request.has_failed_predecessor;
       case StatusCode::deadlock:
         return request.can_wait();
       case StatusCode::retryable:
@@ -146,8 +146,8 @@ class OutcomeChecker : public Checker {
       throw Violation("timeout", "{} outlasted timeout={} s", format_lock(lock),
                       get_seconds(*request.options.timeout));
     }
-    if (!request.queued &&
-        is_overdue(lock, std::max(request.submitted.time, lock.owner->suspended_time),
+    if (!request.queued && request.predecessor == nullptr &&
+        is_overdue(lock, std::max(request.get_start_time(), lock.owner->suspended_time),
                    kMaxRebuildDelay)) {
       throw Violation("delay", "{} had no answer for 10 s", format_lock(lock));
     }

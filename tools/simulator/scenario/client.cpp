@@ -218,6 +218,35 @@ ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, st
   return lock;
 }
 
+std::vector<ClientLock*> Client::request_ordered_locks(
+    ClientTransaction& transaction, std::span<const LockSpecification> specifications,
+    const RequestOptions& options) {
+  std::vector<ClientLock*> locks;
+  for (const LockSpecification& specification : specifications) {
+    LockRequest request =
+        make_lock_request(&transaction, specification.name, specification.mode, options);
+    ClientLock* const predecessor = locks.empty() ? nullptr : locks.back();
+    if (predecessor != nullptr) {
+      request.predecessor = predecessor->id;
+    }
+    const std::size_t lock_count = locks.size();
+    call_engine(
+        transaction.owner, "request_lock",
+        [&](Engine& engine) { return engine.request_lock(request); },
+        [&](const Result<LockId>& id) {
+          locks.push_back(&add_lock(transaction.owner, *id, &transaction, request));
+          if (predecessor != nullptr) {
+            cluster_.increment_counter("operation", "request_next_lock");
+            history_.record_predecessor(*locks.back()->model, *predecessor->model);
+          }
+        });
+    if (locks.size() == lock_count || !can_call(transaction.owner)) {
+      break;
+    }
+  }
+  return locks;
+}
+
 void Client::request_at_least(ClientTransaction& transaction, std::string_view name, Mode mode,
                               const RequestOptions& options, const KeyRange& range) {
   LockRequest request = make_lock_request(&transaction, name, mode, options);

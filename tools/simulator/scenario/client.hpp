@@ -36,6 +36,11 @@ class Client : private ClusterObserver {
   ClientLock* request_lock(NodeId node, ClientTransaction* transaction, std::string_view name,
                            Mode mode, const RequestOptions& options = {}, bool is_adoption = false,
                            const KeyRange& range = {});
+  // As CompletionQueue::request_ordered_locks(), for sorted `specifications` that can wait. Ends
+  // at the first request that the engine refuses at a limit.
+  std::vector<ClientLock*> request_ordered_locks(ClientTransaction& transaction,
+                                                 std::span<const LockSpecification> specifications,
+                                                 const RequestOptions& options = {});
   // No lock of `transaction` on `name` may have a request pending.
   void request_at_least(ClientTransaction& transaction, std::string_view name, Mode mode,
                         const RequestOptions& options, const KeyRange& range = {});

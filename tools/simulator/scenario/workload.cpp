@@ -8,6 +8,7 @@ namespace {
 constexpr std::uint32_t kBurstStepCount = 150;
 constexpr std::size_t kMaxCachedLockCount = 8;
 constexpr std::size_t kMaxLocksPerPart = 8;
+constexpr std::size_t kMaxSequenceSize = 4;
 constexpr std::size_t kMaxPartCount = 3;
 constexpr Duration kMaxDrainTime = 30s;
 
@@ -178,6 +179,8 @@ void Workload::run_operation(Operation operation, Session& session, ClientTransa
     }
     case Operation::scan_names:
       return scan_names(part);
+    case Operation::request_ordered_locks:
+      return request_ordered_locks(part);
     case Operation::abort_transaction:
       return client_.abort_transaction(part);
     case Operation::describe_transaction:
@@ -321,6 +324,24 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
   }
 }
 
+void Workload::request_ordered_locks(ClientTransaction& part) {
+  std::map<std::string_view, Mode> modes;
+  for (std::size_t count = 0; count < kMaxSequenceSize; ++count) {
+    const NameProfile& name = draw_name(get_node(part.owner));
+    modes.emplace(name.name, draw_mode(name));
+  }
+  std::vector<LockSpecification> specifications;
+  for (const auto& [name, mode] : modes) {
+    specifications.push_back({name, mode});
+  }
+  RequestOptions options = draw_request_options();
+  options.no_wait = options.notify_blockers = false;
+  if (options.timeout != 0s && can_add_request(specifications.size()) &&
+      part.locks.size() < kMaxLocksPerPart) {
+    client_.request_ordered_locks(part, specifications, options);
+  }
+}
+
 // Requests consecutive names in one shared mode, and prefetches the next one each time.
 void Workload::scan_names(ClientTransaction& part) {
   const Mode mode = random_.draw_choice({Mode::CR, Mode::CW, Mode::PR});
@@ -383,10 +404,10 @@ void Workload::remove_ended_objects() {
   }
 }
 
-bool Workload::can_add_request() const {
+bool Workload::can_add_request(std::size_t count) const {
   std::size_t pending_count = 0;
   cluster_.get_history().get_model().visit_pending_locks([&](auto&&...) { ++pending_count; });
-  return pending_count < kMaxVertexCount;
+  return pending_count + count <= kMaxVertexCount;
 }
 
 // Name i has affinity to the node i + affinity_shift_, modulo the node count.

@@ -20,7 +20,7 @@ class Workload : private ClusterObserver {
   // The workload releases `lock` some time later.
   void add_cached_lock(ClientLock& lock) { cached_locks_.push_back(&lock); }
   // Whether the deadlock oracle has room for another pending request.
-  bool can_add_request() const;
+  bool can_add_request(std::size_t count = 1) const;
   // Stops making requests, and runs the simulation until each transaction has ended. Cancels
   // nothing, so it throws Violation if a request never ends.
   void drain_sessions();
@@ -38,6 +38,7 @@ class Workload : private ClusterObserver {
   void run_operation(Operation operation, Session& session, ClientTransaction& part);
   void run_lock_operation(Operation operation, ClientLock& lock);
   void request_lock(Operation operation, ClientTransaction& part);
+  void request_ordered_locks(ClientTransaction& part);
   void scan_names(ClientTransaction& part);
   void attach_cached_lock(ClientTransaction& part);
   void roll_back(ClientTransaction& part);

@@ -30,6 +30,7 @@ enum class Operation : std::uint8_t {
   prefetch_lock,
   prefetch_release,
   scan_names,
+  request_ordered_locks,
   cancel_requests,
   create_savepoint,
   roll_back,
