@@ -114,7 +114,7 @@ class SampleBuilder {
     } else if constexpr (std::is_same_v<Type, RangeView> || std::is_same_v<Type, EncodedRange>) {
       value = Type(RangeView("\1ab"));
     } else if constexpr (std::is_same_v<Type, KeyRange>) {
-      value = kRangeProtocolVersion <= version_ ? KeyRange{"a", "b"} : KeyRange();
+      value = is_message_ && kRangeProtocolVersion <= version_ ? KeyRange{"a", "b"} : KeyRange();
     } else if constexpr (kIsInstance<Type, std::optional>) {
       fill_value(value.emplace());
     } else if constexpr (kIsInstance<Type, std::vector>) {

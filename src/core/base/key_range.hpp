@@ -44,7 +44,9 @@ class RangeView {
   bool contains(RangeView other) const {
     return get_begin() <= other.get_begin() && !ends_before(other);
   }
-  bool operator==(const RangeView&) const = default;
+  bool operator==(const RangeView& other) const {
+    return is_whole() || other.is_whole() ? is_whole() == other.is_whole() : bytes_ == other.bytes_;
+  }
 
  private:
   std::size_t get_begin_size() const { return static_cast<std::uint8_t>(bytes_.front()); }

@@ -6,7 +6,8 @@
 // An aggregate that is nested in a message, which has a `kType`, starts with its LEB128 size. So a
 // later version may append an AddedField to each, and the decoder ignores the excess.
 //
-// A key range is a string. A KeyRange, which ends a public struct, counts as an AddedField.
+// A key range is a string. A KeyRange, which ends a public struct, counts as an AddedField in a
+// message. Elsewhere that struct has no size, so its KeyRange is omitted.
 //
 // Elsewhere, as in the stored formats, only an aggregate whose last field is `UnknownFields
 // unknown_fields` has a size, and the excess is kept in that field. If released versions stored it
@@ -119,7 +120,9 @@ struct Encoder {
     } else if constexpr (std::is_same_v<Type, EncodedRange>) {
       write_value(value.get_view());
     } else if constexpr (std::is_same_v<Type, KeyRange>) {
-      write_value(AddedField<kRangeProtocolVersion, EncodedRange>{*encode_range(value)});
+      if constexpr (IsInMessage) {
+        write_value(AddedField<kRangeProtocolVersion, EncodedRange>{*encode_range(value)});
+      }
     } else if constexpr (std::is_same_v<Type, UnknownFields>) {
       sink(value.bytes.data(), value.bytes.size());
     } else if constexpr (Added<Type>) {
@@ -228,7 +231,7 @@ class Decoder {
     } else if constexpr (std::is_same_v<Type, EncodedRange>) {
       value = EncodedRange(read_range());
     } else if constexpr (std::is_same_v<Type, KeyRange>) {
-      value = is_exhausted() ? KeyRange() : decode_range(read_range());
+      value = !IsInMessage || is_exhausted() ? KeyRange() : decode_range(read_range());
     } else if constexpr (std::is_same_v<Type, UnknownFields>) {
       value.bytes = take_bytes(bytes_.size());
     } else if constexpr (codec_detail::Added<Type>) {

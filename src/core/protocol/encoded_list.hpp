@@ -25,9 +25,8 @@ class EncodedList {
     if (chunks_.empty() || chunks_.back()->get_size() >= kMinChunkSize) {
       chunks_.push_back(std::make_shared<ByteQueue>());
     }
-    encode_value(element, [&chunk = *chunks_.back()](const void* data, std::size_t size) {
-      chunk.append({static_cast<const char*>(data), size});
-    });
+    append_value(*chunks_.back(), element);
+    append_value(*chunks_.back(), *encode_range(element.range));
   }
 
   // A list is transferred as its bytes. Moves the next ones to `output`, and returns their number.
@@ -56,7 +55,7 @@ class EncodedList {
     Element element;
     for (const auto& chunk : chunks_) {
       for (Decoder decoder(chunk->get_bytes()); !decoder.is_exhausted(); ++count) {
-        decoder.read(element);
+        read_element(decoder, element);
       }
     }
     return count;
@@ -71,7 +70,7 @@ class EncodedList {
     auto element = elements.begin();
     for (const auto& chunk : chunks_) {
       for (Decoder decoder(chunk->get_bytes()); !decoder.is_exhausted(); ++element) {
-        decoder.read(*element);
+        read_element(decoder, *element);
       }
     }
     return elements;
@@ -85,16 +84,23 @@ class EncodedList {
 
   static constexpr std::size_t kMinChunkSize = 256 * 1024;
 
+  static void append_value(ByteQueue& chunk, const auto& value) {
+    encode_value(value, [&chunk](const void* data, std::size_t size) {
+      chunk.append({static_cast<const char*>(data), size});
+    });
+  }
+  static void read_element(Decoder& decoder, Element& element) {
+    RangeView range;
+    decoder.read(element);
+    decoder.read(range);
+    element.range = decode_range(range);
+  }
   static std::shared_ptr<ByteQueue> copy_without_ranges(const ByteQueue& chunk) {
     auto copy = std::make_shared<ByteQueue>();
-    const auto append = [&copy](const void* data, std::size_t size) {
-      copy->append({static_cast<const char*>(data), size});
-    };
     Element element;
     for (Decoder decoder(chunk.get_bytes()); !decoder.is_exhausted();) {
-      decoder.read(element);
-      element.range = {};
-      encode_value(element, append, kRangeProtocolVersion - 1);
+      read_element(decoder, element);
+      append_value(*copy, element);
     }
     return copy;
   }

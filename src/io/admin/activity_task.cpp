@@ -40,7 +40,10 @@ class ActivityTask final : public QueryTask {
       if (resources_.size() < kMaxEntryCount || resources_.contains(wait.name)) {
         ResourceActivity& resource = resources_[wait.name];
         ++resource.waiting_count;
-        resource.max_wait_age = std::max(resource.max_wait_age, wait.wait_age);
+        if (wait.wait_age >= resource.max_wait_age) {
+          resource.max_wait_age = wait.wait_age;
+          resource.oldest_wait_range = wait.range;
+        }
       }
     }
   }

@@ -82,12 +82,15 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const Pur
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const PreparedQuery& query) {
   const auto encode_report = [&inspector, query](StatusCode status,
                                                  const EncodedList<LockDetails>& entries) {
-    PreparedReport report{status, 0, entries.decode_elements()};
+    PreparedReport report{.status = status, .entries = entries.decode_elements()};
     report.match_count = report.entries.size();
     keep_first(report.entries, std::min(query.limit, kMaxEntryCount),
                [](const LockDetails& first, const LockDetails& second) {
                  return first.name < second.name;
                });
+    for (const LockDetails& lock : report.entries) {
+      report.ranges.value.push_back(*encode_range(lock.range));
+    }
     if (query.action == PreparedAction::end_transaction && report.match_count != 0) {
       inspector.run_on_engine([&](Engine& /*engine*/) {
         inspector.log_action(

@@ -42,7 +42,8 @@ class HoldersTask final : public QueryTask {
   };
 
   bool is_blocking(const LockDescription& lock) const {
-    if (!lock.held_mode || *lock.held_mode == Mode::NL) {
+    if (!lock.held_mode || *lock.held_mode == Mode::NL ||
+        (!lock.range.is_whole() && !lock.has_blocked)) {
       return false;
     }
     const auto entry = blocking_modes_.find(lock.name);

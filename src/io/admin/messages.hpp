@@ -71,6 +71,7 @@ struct LockEntry {
   std::string host;
   std::uint32_t process_id = 0;
   bool is_orphan = false;
+  AddedField<8, EncodedRange> range;
   UnknownFields unknown_fields;
 };
 
@@ -155,6 +156,7 @@ struct ResourceActivity {
   double requests_per_s = 0;  // Estimated from samples.
   std::uint64_t waiting_count = 0;
   Duration max_wait_age{};
+  AddedField<8, EncodedRange> oldest_wait_range;
   UnknownFields unknown_fields;
 };
 
@@ -204,7 +206,7 @@ struct HolderCount {
 };
 
 struct HolderList {
-  std::vector<HolderCount> counts;
+  std::vector<HolderCount> counts;  // A range lock counts only after a blocking notice.
   // Each holder of a waiting transaction, and the `limit` oldest others of each name and mode.
   std::vector<LockEntry> holders;
   bool is_truncated = false;  // kMaxEntryCount cut a list short.
@@ -328,7 +330,8 @@ struct PurgeQuery {
 struct PreparedReport {
   StatusCode status = StatusCode::retryable;
   std::uint64_t match_count = 0;
-  std::vector<LockDetails> entries;  // The first by name.
+  std::vector<LockDetails> entries;                 // The first by name.
+  AddedField<8, std::vector<EncodedRange>> ranges;  // One for each entry.
 };
 
 enum class PreparedAction : std::uint8_t { list_transactions, list_locks, end_transaction };

@@ -160,7 +160,8 @@ LockEntry NodeInspector::make_entry(const LockDescription& lock) const {
           .wait_age = lock.wait_age,
           .host = config.find_node(node)->address.host,
           .process_id = lock.is_orphan ? 0 : owner.process_id,
-          .is_orphan = lock.is_orphan};
+          .is_orphan = lock.is_orphan,
+          .range = {EncodedRange(lock.range)}};
 }
 
 }  // namespace interlock::admin

@@ -42,9 +42,10 @@ Result<posix::FileDescriptor> publish_adopted_locks(Node& node, const AdoptedTra
       INTERLOCK_RETURN_IF_ERROR(result.get_status());
       token = std::to_string(*result);  // A double cannot hold it.
     }
-    locks.push_back({{"name", escape_bytes(lock.name)},
-                     {"held_mode", admin::make_mode_json(lock.mode)},
-                     {"fencing_token", token}});
+    locks.push_back(admin::add_range_json({{"name", escape_bytes(lock.name)},
+                                           {"held_mode", admin::make_mode_json(lock.mode)},
+                                           {"fencing_token", token}},
+                                          encode_range(lock.range)->get_view()));
   }
   posix::FileDescriptor file(::memfd_create("interlock-adoption", MFD_CLOEXEC));
   if (!file.is_open()) {

@@ -20,6 +20,7 @@ constexpr auto kRootColumns = std::to_array<Column>({
     {"HOLDS", "held_mode"},
     {"FOR", "hold_age_ms"},
     {"ON", "name"},
+    kRangeColumn,
     {"HOST", "host"},
     {"PID", "pid"},
     {"LABEL", "label"},
@@ -58,8 +59,8 @@ std::string format_holders(const Json& resource, const std::string& indent) {
   for (const Json& holder : resource["holders"]) {
     text += fmt::format("{}{}, holding {} for {}: {}\n", indent,
                         holder["is_root"] == true ? "root" : "blocked",
-                        format_field(holder, "held_mode"), format_field(holder, "hold_age_ms"),
-                        format_owner(holder));
+                        format_field(holder, "held_mode") + format_range_suffix(holder),
+                        format_field(holder, "hold_age_ms"), format_owner(holder));
   }
   return text + format_omitted(resource, "holder", indent);
 }
@@ -72,7 +73,8 @@ std::string format_waiter(const Json& waiter) {
   return fmt::format("{} waiting {} {} {}: {}",
                      position.is_null() ? "(no answer from the master)" : "#" + position.dump(),
                      format_field(waiter, "wait_age_ms"), action,
-                     format_field(waiter, "requested_mode"), format_owner(waiter));
+                     format_field(waiter, "requested_mode") + format_range_suffix(waiter),
+                     format_owner(waiter));
 }
 
 std::string format_resource(const Json& resource, const std::string& indent) {

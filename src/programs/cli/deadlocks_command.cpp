@@ -14,6 +14,7 @@ constexpr auto kCycleColumns = std::to_array<Column>({
     {"TRANSACTION", "transaction"},
     {"NODE", "node"},
     {"WAITS ON", "name"},
+    kRangeColumn,
     {"HELD", "held_mode"},
     {"REQUESTED", "requested_mode"},
     {"HOST", "host"},
@@ -38,6 +39,7 @@ Json make_deadlock_json(const DeadlockReport& deadlock, const Survey& survey) {
                      {"held_mode", make_mode_json(participant.held_mode)},
                      {"requested_mode", make_mode_json(participant.requested_mode)},
                      {"is_victim", cycle.empty()}});
+    cycle.back() = add_range_json(cycle.back(), participant.range.value.get_view());
   }
   return {{"time", format_time(deadlock.time)},
           {"victim", cycle.at(0)["transaction"]},
@@ -83,7 +85,9 @@ std::string format_dot_cycle(const Json& deadlock, std::size_t cycle_index) {
         "    {} -> r{}_{} [label=\"{}{} on {}\"];\n", vertex, cycle_index,
         (index + 1) % cycle.size(),
         request["held_mode"].is_null() ? "" : format_field(request, "held_mode") + " to ",
-        format_field(request, "requested_mode"), format_dot_field(request, "name"));
+        format_field(request, "requested_mode"),
+        format_dot_field(request, "name") +
+            (request.contains("range") ? " " + format_dot_field(request, "range") : ""));
   }
   return text + "  }\n";
 }

@@ -11,6 +11,7 @@ using namespace admin;
 
 constexpr auto kLockColumns = std::to_array<Column>({
     {"NAME", "name"},
+    kRangeColumn,
     {"STATE", "state"},
     {"HELD", "held_mode"},
     {"FOR", "hold_age_ms"},

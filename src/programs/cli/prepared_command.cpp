@@ -19,6 +19,7 @@ constexpr auto kPreparedTransactionColumns = std::to_array<Column>({
 
 constexpr auto kPreparedLockColumns = std::to_array<Column>({
     {"NAME", "name"},
+    kRangeColumn,
     {"HELD", "held_mode"},
     {"STATE", "state"},
     {"NODE", "node"},
@@ -44,7 +45,7 @@ Result<PreparedReport> run_prepared_query(const PreparedQuery& query, ClusterCli
   return report;
 }
 
-Json make_prepared_entry_json(const LockDetails& entry, bool is_lock) {
+Json make_prepared_entry_json(const LockDetails& entry, RangeView range, bool is_lock) {
   const bool has_node = entry.is_retained || !entry.is_orphan;
   Json json{{is_lock ? "name" : "global_id", escape_bytes(entry.name)},
             {"state", entry.is_retained ? "retained" : (entry.is_orphan ? "orphan" : "held")},
@@ -54,7 +55,7 @@ Json make_prepared_entry_json(const LockDetails& entry, bool is_lock) {
   if (is_lock) {
     json["held_mode"] = make_mode_json(entry.held_mode);
   }
-  return json;
+  return add_range_json(std::move(json), range);
 }
 
 std::string format_prepared(const Json& report) {
@@ -81,8 +82,10 @@ int list_prepared(const PreparedOptions& options, ClusterClient& client) {
   }
   const bool has_locks = options.query.action == PreparedAction::list_locks;
   Json rows = Json::array();
-  for (const LockDetails& entry : report->entries) {
-    rows.push_back(make_prepared_entry_json(entry, has_locks));
+  const std::vector<EncodedRange>& ranges = report->ranges.value;
+  for (std::size_t index = 0; index < report->entries.size(); ++index) {
+    const RangeView range = index < ranges.size() ? ranges[index].get_view() : RangeView();
+    rows.push_back(make_prepared_entry_json(report->entries[index], range, has_locks));
   }
   print_report(options,
                {{"match_count", report->match_count},

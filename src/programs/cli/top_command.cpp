@@ -38,6 +38,7 @@ constexpr auto kResourceColumns = std::to_array<Column>({
     {"WAITING", "waiting_count"},
     {"OLDEST", "max_wait_age_ms"},
     {"RESOURCE", "name"},
+    {"OLDEST WAITS FOR", "range", true},
 });
 
 struct TopOptions : OperatorOptions {

@@ -77,7 +77,8 @@ Json make_resources_json(const std::map<NodeId, ActivityQuery::Report>& activity
       ResourceActivity& sum = sums[resource.name];
       sum = {resource.name, sum.requests_per_s + resource.requests_per_s,
              sum.waiting_count + resource.waiting_count,
-             std::max(sum.max_wait_age, resource.max_wait_age)};
+             std::max(sum.max_wait_age, resource.max_wait_age),
+             (resource.max_wait_age > sum.max_wait_age ? resource : sum).oldest_wait_range};
     }
   }
   std::vector<ResourceActivity> resources;
@@ -94,6 +95,7 @@ Json make_resources_json(const std::map<NodeId, ActivityQuery::Report>& activity
          {"requests_per_s", round_rate(resource.requests_per_s)},
          {"waiting_count", resource.waiting_count},
          {"max_wait_age_ms", has_waiter ? make_duration_json(resource.max_wait_age) : Json()}});
+    list.back() = add_range_json(list.back(), resource.oldest_wait_range.value.get_view());
   }
   return list;
 }

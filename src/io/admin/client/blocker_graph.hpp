@@ -11,7 +11,8 @@
 namespace interlock::admin {
 
 // A held lock, and the part of a queue that it blocks. Queues are FIFO, so that part extends from
-// the first waiter whose mode conflicts to the end.
+// the first waiter whose mode conflicts to the end. Among ranges, it consists of the waiters that
+// conflict with the lock, and of those that overlap an earlier one of that part.
 struct Blockage {
   std::size_t resource_index = 0;
   std::size_t holder_index = 0;
@@ -20,6 +21,7 @@ struct Blockage {
 
 struct ContendedResource {
   std::string name;
+  bool has_ranges = false;
   std::vector<LockEntry> waiters;  // In queue order.
   // A sample: those of transactions that do not wait come first, and then the oldest.
   std::vector<LockEntry> holders;
@@ -57,8 +59,13 @@ class BlockerGraph {
   using ModeIndexes = std::array<std::vector<std::size_t>, kModeCount>;
 
   void link_holders(std::size_t resource_index);
+  void link_range_holders(std::size_t resource_index);
   void link_waiters(std::size_t resource_index);
   std::uint64_t count_blocked_requests(std::vector<Blockage> pending) const;
+  // Marks the waiters of `blockage` in `is_counted`, and appends the blockages of their
+  // transactions. Returns how many were not marked yet.
+  std::uint64_t count_range_waiters(const Blockage& blockage, std::vector<bool>& is_counted,
+                                    std::vector<Blockage>& pending) const;
 
   std::vector<ContendedResource> resources_;  // In name order.
   std::set<TransactionId> waiting_;

@@ -21,6 +21,14 @@ class BlockerTreeTest : public testing::Test {
   void add_waiter(std::uint64_t transaction, const std::string& name, Mode mode) {
     add_request(make_lock(transaction, name), mode);
   }
+  void add_range_holder(std::uint64_t transaction, std::int64_t begin, std::int64_t end) {
+    add_holder(transaction, "seat", Mode::EX);
+    holders_.holders.back().range.value = *encode_range(make_integer_range(begin, end));
+  }
+  void add_range_waiter(std::uint64_t transaction, std::int64_t begin, std::int64_t end) {
+    add_waiter(transaction, "seat", Mode::EX);
+    waits_.back().range.value = *encode_range(make_integer_range(begin, end));
+  }
   void add_request(LockEntry lock, Mode mode) {
     lock.requested_mode = mode;
     lock.sequence = waits_.size() + 1;
@@ -62,6 +70,15 @@ TEST_F(BlockerTreeTest, HolderBlocksTheQueueFromItsFirstConflict) {
   add_waiter(4, "table", Mode::EX);
   add_waiter(5, "table", Mode::CR);
   EXPECT_THAT(list_roots(), ElementsAre(Pair("2", 3), Pair("1", 2)));
+}
+
+TEST_F(BlockerTreeTest, RangeBlocksOnlyRequestsThatOverlapItOrWaitBehindOne) {
+  add_range_holder(1, 0, 2);
+  add_range_holder(2, 6, 8);
+  add_range_waiter(3, 1, 4);
+  add_range_waiter(4, 3, 5);
+  add_range_waiter(5, 5, 7);
+  EXPECT_THAT(list_roots(), ElementsAre(Pair("1", 2), Pair("2", 1)));
 }
 
 TEST_F(BlockerTreeTest, CountsARequestOnceThatTwoPathsReach) {

@@ -14,6 +14,8 @@ using Json = nlohmann::json;
 Json make_duration_json(Duration duration);
 // Returns null for no mode.
 Json make_mode_json(std::optional<Mode> mode);
+// Returns `object`, with the key "range" unless `range` is the whole range.
+Json add_range_json(Json object, RangeView range);
 Json make_lock_json(const LockEntry& lock);
 // Returns an object with `is_partial` and `unanswered_nodes`.
 Json make_coverage_json(const Survey& survey);

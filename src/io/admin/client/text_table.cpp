@@ -36,9 +36,19 @@ std::string format_field(const Json& object, std::string_view key) {
   return text.empty() ? "-" : text;
 }
 
+std::string format_range_suffix(const Json& object) {
+  return object.contains("range") ? " " + format_field(object, "range") : "";
+}
+
 std::string format_table(const Json& rows, std::span<const Column> columns) {
   std::vector<std::string> lines(rows.size() + 1);
-  for (const Column& column : columns) {
+  std::vector<Column> shown_columns;
+  std::ranges::copy_if(columns, std::back_inserter(shown_columns), [&rows](const Column& column) {
+    return !column.is_optional || std::any_of(rows.begin(), rows.end(), [&](const Json& row) {
+      return row.contains(column.key);
+    });
+  });
+  for (const Column& column : shown_columns) {
     std::vector<std::string> cells{column.title};
     std::size_t width = cells.front().size();
     for (const Json& row : rows) {
@@ -46,8 +56,9 @@ std::string format_table(const Json& rows, std::span<const Column> columns) {
       width = std::max(width, std::min(cells.back().size(), kMaxPaddedWidth));
     }
     for (std::size_t index = 0; index < lines.size(); ++index) {
-      lines[index] +=
-          &column == &columns.back() ? cells[index] : fmt::format("{:<{}}  ", cells[index], width);
+      lines[index] += &column == &shown_columns.back()
+                          ? cells[index]
+                          : fmt::format("{:<{}}  ", cells[index], width);
     }
   }
   return fmt::format("{}\n", fmt::join(lines, "\n"));

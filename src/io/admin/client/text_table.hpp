@@ -11,11 +11,16 @@ namespace interlock::admin {
 struct Column {
   const char* title;
   const char* key;
+  bool is_optional = false;  // It appears only if a row has its key.
 };
+
+inline constexpr Column kRangeColumn{"RANGE", "range", true};
 
 // Returns "-" for a missing, null or empty value, and a duration for a key that ends with _ms.
 // Strings appear as they are, so they must already be escaped.
 std::string format_field(const Json& object, std::string_view key);
+// Returns a space and the "range" of `object`, or nothing if it has none.
+std::string format_range_suffix(const Json& object);
 // Returns a header line, and one line per element of the array `rows`.
 std::string format_table(const Json& rows, std::span<const Column> columns);
 

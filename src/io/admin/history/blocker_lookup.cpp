@@ -51,6 +51,7 @@ void set_blocker(WaitSummary& sample, const std::vector<QueueHeads>& reports,
     }
     for (const LockEntry& holder : report.holders) {
       if (is_conflicting(holder.name, holder.held_mode) &&
+          holder.range.value.get_view().overlaps(first.range.value.get_view()) &&
           (holder.node != first.node || holder.lock != first.lock) &&
           (oldest == nullptr || holder.hold_age > oldest->hold_age)) {
         oldest = &holder;

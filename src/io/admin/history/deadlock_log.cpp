@@ -15,14 +15,16 @@ auto identify_victim(const DeadlockReport& report) {
 }
 
 std::string format_request(const DeadlockParticipant& request, const std::string& host) {
-  return fmt::format("{} name={}",
+  const std::string range = format_range(request.range.value.get_view());
+  return fmt::format("{} name={}{}",
                      format_participant(describe_waiter({.node = request.node,
                                                          .transaction = request.transaction,
                                                          .label = request.label,
                                                          .requested_mode = request.requested_mode,
                                                          .host = host,
                                                          .process_id = request.process_id})),
-                     quote_text(escape_bytes(request.name)));
+                     quote_text(escape_bytes(request.name)),
+                     range.empty() ? "" : " range=" + quote_text(range));
 }
 
 }  // namespace
