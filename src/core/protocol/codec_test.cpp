@@ -32,7 +32,7 @@ TEST(CodecTest, DistinguishesUnwrittenInvalidAndEmptyValues) {
 }
 
 TEST(CodecTest, RefusesMalformedPayloads) {
-  const std::string bytes = encode(kAcquire);
+  const std::string bytes = encode(kAcquire, kMinProtocolVersion);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THROW(decode<AcquireMessage>(bytes.substr(0, size)), ProtocolError);
   }
