@@ -36,6 +36,7 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/compatible_request_test.cpp tests/submission_order_test.cpp
                    tests/release_visibility_test.cpp tests/blocking_notice_test.cpp
                    tests/behind_writes_test.cpp tests/shard_change_test.cpp
+                   tests/pending_fence_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp

@@ -54,11 +54,12 @@ void WitnessLink::report_retained_lock(PoolIndex lock) {
 [[gnu::noinline]] void WitnessLink::send_departed_record(MemberId owner, MasterHandle handle,
                                                          const HashedName& name,
                                                          WitnessRecord witness_record,
-                                                         RangeView range) {
+                                                         RangeView range, bool is_bound) {
   if (const auto witness = shard_map_.find_successor(get_shard(name), context_.get_local_node());
       witness && context_.view.has_departure(owner)) {
-    context_.outbox.send(*witness,
-                         DepartedRecordMessage{owner, handle, witness_record, name.bytes, {range}});
+    context_.outbox.send(
+        *witness,
+        DepartedRecordMessage{owner, handle, witness_record, name.bytes, {range}, {is_bound}});
   }
 }
 

@@ -73,7 +73,8 @@ class WitnessLink {
   // The witness then also learns of the end of this lock of a departed owner.
   void report_retained_lock(PoolIndex lock);
   void send_departed_record(MemberId owner, MasterHandle handle, const HashedName& name,
-                            WitnessRecord witness_record, RangeView range = {});
+                            WitnessRecord witness_record, RangeView range = {},
+                            bool is_bound = false);
 
   WitnessRecord make_witness_record(PoolIndex lock) const;
   // Sends a record that stands for no lock of this master. If it asks for an acknowledgement, the

@@ -55,6 +55,16 @@ class WitnessRecordSet {
   // records. Returns false once the set is empty. No record may be applied after the first call.
   bool drain_names(std::uint32_t slot_count, const std::function<void(const HashedName&)>& visit);
 
+  // Calls visit(name, record, range) for the current records in the slots from `cursor`.
+  template <typename Visitor>
+  ScanCursor scan_records(std::uint32_t cursor, std::uint32_t slot_count, Visitor&& visit) const {
+    return records_.scan(cursor, slot_count, [&](PoolIndex index) {
+      if (const Record& record = records_[index]; !is_obsolete(record)) {
+        visit(HashedName(record.name.get_view()), record.witness_record, ranges_.get_range(index));
+      }
+    });
+  }
+
   void trim_memory(TrimBudget& budget);
 
  private:

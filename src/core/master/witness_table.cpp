@@ -47,9 +47,9 @@ void WitnessTable::handle_message(MemberId sender, const DepartedRecordMessage& 
     return;
   }
   std::unique_ptr<WitnessRecordSet>& record_set =
-      departed_record_sets_[{get_node(sender), message.owner}];
+      departed_record_sets_[{get_node(sender), message.owner, message.is_bound.value}];
   if (!record_set) {
-    record_set = std::make_unique<WitnessRecordSet>(message.owner, /*is_exact=*/true);
+    record_set = std::make_unique<WitnessRecordSet>(message.owner, !message.is_bound.value);
   }
   record_set->apply_record(
       {message.handle, message.witness_record, false, message.name, message.range});
@@ -62,7 +62,15 @@ void WitnessTable::handle_message(MemberId sender, const DepartedRecordsComplete
   if (!message.includes_home_shard) {
     shards.insert(std::ranges::lower_bound(shards, get_home_shard(node)), get_home_shard(node));
   }
-  replicated_nodes_ |= message.is_unconfirmed ? 0 : get_node_bit(node);
+  const NodeMask node_bit = get_node_bit(node);
+  bounded_nodes_ =
+      message.has_bounds.value ? bounded_nodes_ | node_bit : bounded_nodes_ & ~node_bit;
+  replicated_nodes_ |= message.is_unconfirmed || message.has_bounds.value ? 0 : node_bit;
+}
+
+void WitnessTable::discard_bounds() {
+  visit_nodes(std::exchange(bounded_nodes_, 0),
+              [this](NodeId node) { complete_masters_.frozen_shards.erase(node); });
 }
 
 void WitnessTable::finish_departures() {
@@ -84,7 +92,8 @@ FinalRecords WitnessTable::install_view(const View& previous_view) {
     records.sets.push_back(std::move(record_sets_[node]));
   });
   for (auto& [key, record_set] : std::exchange(departed_record_sets_, {})) {
-    if ((records.masters.nodes & get_node_bit(key.first)) != 0) {
+    const NodeMask usable_masters = record_set->is_exact() ? ~NodeMask{0} : bounded_nodes_;
+    if ((records.masters.nodes & usable_masters & get_node_bit(std::get<NodeId>(key))) != 0) {
       records.sets.push_back(std::move(record_set));
     }
   }
@@ -95,7 +104,7 @@ FinalRecords WitnessTable::install_view(const View& previous_view) {
   reset_nodes_ &= ~ended_nodes;
   unacknowledged_counts_ = {};
   complete_masters_ = {};
-  unacknowledged_nodes_ = replicated_nodes_ = 0;
+  unacknowledged_nodes_ = replicated_nodes_ = bounded_nodes_ = 0;
   return records;
 }
 

@@ -39,6 +39,9 @@ class WitnessTable {
   // Removes the records of each master that has ended since `previous_view`, and returns those that
   // are certain to be complete.
   FinalRecords install_view(const View& previous_view);
+  // Precedes install_view(), if a departure may have expired. Its retained locks may then have been
+  // released or adopted, which its bounds do not show.
+  void discard_bounds();
   // Erases the records of recovered owners.
   void finish_departures();
   // The masters whose records also cover the departures, at every witness.
@@ -57,8 +60,9 @@ class WitnessTable {
   NodeContext& context_;
   const ReportTable& reports_;
   std::array<std::unique_ptr<WitnessRecordSet>, kMaxNodeCount> record_sets_;
-  std::map<std::pair<NodeId, MemberId>, std::unique_ptr<WitnessRecordSet>>
-      departed_record_sets_;  // By master and owner.
+  std::map<std::tuple<NodeId, MemberId, bool>, std::unique_ptr<WitnessRecordSet>>
+      departed_record_sets_;    // By master, owner and DepartedRecordMessage::is_bound.
+  NodeMask bounded_nodes_ = 0;  // Their entries in complete_masters_.frozen_shards rest on bounds.
   WitnessedMasters complete_masters_;
   NodeMask replicated_nodes_ = 0;
   NodeMask reset_nodes_ = 0;  // Their record sets have obsolete records.

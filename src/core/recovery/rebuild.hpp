@@ -47,6 +47,11 @@ class Rebuild {
   // Whether every departure is repaired, and only the keeper's guards remain to be placed.
   bool awaits_only_guards() const;
   RebuildProgress get_progress() const;
+  // Whether the end of this master would freeze its shards until a fence agent succeeds. See
+  // RetainedLockReplicator.
+  bool awaits_bounds() const;
+  // Rises while this node has background work.
+  std::uint64_t get_background_slice_count() const { return background_slice_count_; }
 
  private:
   // A step may run one scan, in slices. It ends when that scan has ended and its condition holds.
@@ -72,6 +77,8 @@ class Rebuild {
   bool can_restore_locks() const {
     return step_ == Step::restoring_locks && restorer_.can_restore_lost_locks();
   }
+  std::size_t count_unfenced_departures(const View& view) const;
+  void replicate_bounds();
   bool is_step_finished() const;
   void leave_step();
   void enter_step(Step step);
@@ -97,6 +104,7 @@ class Rebuild {
   NodeMask former_masters_ = 0;  // Includes the members that were demoted during this rebuild.
   bool are_queries_suspended_ = false;
   ShardSet unregistered_shards_;
+  std::uint64_t background_slice_count_ = 0;
 };
 
 }  // namespace interlock

@@ -7,17 +7,35 @@
 namespace interlock {
 
 void RetainedLockReplicator::install_view() {
-  has_begun_ = false;
+  stage_ = Stage::none;
   resource_cursor_.reset();
 }
 
 void RetainedLockReplicator::begin_replication(MemberBarrier& barrier) {
-  if (std::exchange(has_begun_, true)) {
+  begin_stage(Stage::retained_locks, barrier);
+}
+
+void RetainedLockReplicator::begin_bounds(MemberBarrier& barrier) {
+  begin_stage(Stage::bounds, barrier);
+}
+
+void RetainedLockReplicator::cancel_bounds() {
+  if (stage_ == Stage::bounds && !is_confirmed_) {
+    stage_ = Stage::none;
+    resource_cursor_.reset();
+  }
+}
+
+void RetainedLockReplicator::begin_stage(Stage stage, MemberBarrier& barrier) {
+  if (stage_ >= stage) {
     return;
   }
+  stage_ = stage;
+  is_confirmed_ = false;
+  record_set_index_ = record_cursor_ = 0;
   barrier_ = &barrier;
   lock_cursor_ = resource_cursor_ = 0;
-  frozen_name_count_ = 0;
+  last_handle_ = 0;
   frozen_shards_.clear();
   directory_.visit_orphaned_shards([this](ShardId shard, Coverage coverage) {
     if (!is_covered(coverage)) {
@@ -28,6 +46,10 @@ void RetainedLockReplicator::begin_replication(MemberBarrier& barrier) {
 
 void RetainedLockReplicator::run_slice() {
   if (!has_background_work()) {
+    return;
+  }
+  if (stage_ == Stage::bounds && record_set_index_ < takeover_.get_record_sets().size()) {
+    send_inherited_records();
     return;
   }
   if (lock_cursor_) {
@@ -44,16 +66,41 @@ void RetainedLockReplicator::run_slice() {
   }
 }
 
+void RetainedLockReplicator::send_record(MemberId owner, const HashedName& name,
+                                         WitnessRecord record, RangeView range) {
+  master_.get_witness_link().send_departed_record(owner, ++last_handle_, name, record, range,
+                                                  stage_ == Stage::bounds);
+}
+
+// No set changes meanwhile, since no owner of one can report or expire.
+void RetainedLockReplicator::send_inherited_records() {
+  const WitnessRecordSet& record_set = *takeover_.get_record_sets()[record_set_index_];
+  const ScanCursor cursor =
+      record_set.scan_records(record_cursor_, context_.get_background_slice_size(),
+                              [&](const HashedName& name, WitnessRecord record, RangeView range) {
+                                send_record(record_set.get_owner(), name, record, range);
+                              });
+  record_cursor_ = cursor.value_or(0);
+  record_set_index_ += cursor ? 0 : 1;
+}
+
 bool RetainedLockReplicator::send_lock(PoolIndex lock) {
-  const bool is_departed = !context_.view.contains(master_.get_queues().get_lock(lock).owner);
-  if (is_departed) {
+  const MasterLock& record = master_.get_queues().get_lock(lock);
+  const bool is_departed = !context_.view.contains(record.owner);
+  if (is_departed && stage_ == Stage::bounds) {
+    send_record(record.owner, master_.get_resources().get_name(record.resource),
+                master_.get_witness_link().make_witness_record(lock),
+                master_.get_queues().get_range(lock));
+  } else if (is_departed) {
     master_.get_witness_link().report_retained_lock(lock);
   }
   return is_departed;
 }
 
 bool RetainedLockReplicator::send_resource(PoolIndex resource) {
-  if (!master_.get_resources()[resource].is_restricted()) {
+  // The inherited records imply the excluded modes.
+  const Resource& record = master_.get_resources()[resource];
+  if (stage_ == Stage::bounds ? !record.is_frozen : !record.is_restricted()) {
     return false;
   }
   const HashedName name = master_.get_resources().get_name(resource);
@@ -66,11 +113,9 @@ bool RetainedLockReplicator::send_resource(PoolIndex resource) {
 
 // Each owner that has not reported may hold any lock on `name`, as if it were assigned to it.
 void RetainedLockReplicator::send_frozen_name(const HashedName& name) {
-  ++frozen_name_count_;
   for (const Departure& departure : context_.view.departures) {
     if (!reports_.has_reported(departure.member)) {
-      master_.get_witness_link().send_departed_record(departure.member, frozen_name_count_, name,
-                                                      {.mode = Mode::EX, .is_assignment = true});
+      send_record(departure.member, name, {.mode = Mode::EX, .is_assignment = true});
     }
   }
 }
@@ -87,8 +132,9 @@ void RetainedLockReplicator::finish_replication() {
   });
   send_completion(/*is_unconfirmed=*/true);
   // A witness ignores records that a demotion of this node overtakes.
-  barrier_->start_barrier([this, epoch = context_.view.epoch] {
-    if (epoch == context_.view.epoch) {
+  barrier_->start_barrier([this, epoch = context_.view.epoch, stage = stage_] {
+    if (epoch == context_.view.epoch && stage == stage_) {
+      is_confirmed_ = true;
       send_completion(/*is_unconfirmed=*/false);
     }
   });
@@ -97,7 +143,8 @@ void RetainedLockReplicator::finish_replication() {
 void RetainedLockReplicator::send_completion(bool is_unconfirmed) {
   context_.outbox.broadcast(
       context_.view.get_serving_nodes() & ~get_node_bit(context_.get_local_node()),
-      DepartedRecordsCompleteMessage{frozen_shards_, /*includes_home_shard=*/true, is_unconfirmed});
+      DepartedRecordsCompleteMessage{
+          frozen_shards_, /*includes_home_shard=*/true, is_unconfirmed, {stage_ == Stage::bounds}});
 }
 
 }  // namespace interlock

@@ -8,20 +8,40 @@ namespace interlock {
 
 // A departed owner cannot restore its locks. Without this second copy, the failure or demotion of
 // another master would freeze all of that one's shards until the recovery ends.
+//
+// A fence agent can fail indefinitely, and until it succeeds no lock of its target ends. So the
+// master first sends *bounds*: every such lock, and every witness record that it has inherited.
+// Neither can rise, so the bounds need no update.
 class RetainedLockReplicator {
  public:
   RetainedLockReplicator(NodeContext& context, const Directory& directory, Master& master,
-                         const ReportTable& reports)
-      : context_(context), directory_(directory), master_(master), reports_(reports) {}
+                         const ReportTable& reports, const Takeover& takeover)
+      : context_(context),
+        directory_(directory),
+        master_(master),
+        reports_(reports),
+        takeover_(takeover) {}
 
   void install_view();
   // Takes effect once per epoch. Every member must have reported, and every departed owner's locks
   // and bounds must have become retained locks, after which they can only end.
   void begin_replication(MemberBarrier& barrier);
+  // The same for bounds. Every member must have reported, every departure must await its host's
+  // fence, and the other roles must be idle.
+  void begin_bounds(MemberBarrier& barrier);
+  // Call it as soon as the second condition ends.
+  void cancel_bounds();
+  bool are_bounds_confirmed() const { return stage_ == Stage::bounds && is_confirmed_; }
   bool has_background_work() const { return resource_cursor_.has_value(); }
   void run_slice();
 
  private:
+  enum class Stage : std::uint8_t { none, bounds, retained_locks };
+
+  void begin_stage(Stage stage, MemberBarrier& barrier);
+  void send_record(MemberId owner, const HashedName& name, WitnessRecord record,
+                   RangeView range = {});
+  void send_inherited_records();
   bool is_covered(Coverage coverage) const { return reports_.have_all_reported(coverage); }
   // These two return whether they have sent a record.
   bool send_lock(PoolIndex lock);
@@ -34,12 +54,16 @@ class RetainedLockReplicator {
   const Directory& directory_;
   Master& master_;
   const ReportTable& reports_;
+  const Takeover& takeover_;
   MemberBarrier* barrier_ = nullptr;
-  bool has_begun_ = false;
+  Stage stage_ = Stage::none;
+  bool is_confirmed_ = false;
+  std::size_t record_set_index_ = 0;
+  std::uint32_t record_cursor_ = 0;
   ScanCursor lock_cursor_;
   ScanCursor resource_cursor_;
   std::vector<ShardId> frozen_shards_;  // In ascending order.
-  std::uint32_t frozen_name_count_ = 0;
+  std::uint32_t last_handle_ = 0;       // Of the records that stand for no retained lock.
 };
 
 }  // namespace interlock

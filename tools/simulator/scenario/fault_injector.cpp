@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "membership/host_fence.hpp"
 #include "membership/record_changes.hpp"
 
 namespace interlock::simulator {
@@ -141,6 +142,12 @@ void FaultInjector::promote_node(NodeId node) { change_record("promotion", node,
 void FaultInjector::finalize_upgrade() {
   change_record("finalization", 0, [](MembershipRecord& record, NodeId, WallTime) {
     return raise_protocol_version(record, kMaxProtocolVersion);
+  });
+}
+
+void FaultInjector::confirm_host_fence(NodeId node) {
+  change_record("fence_confirmation", node, [](MembershipRecord& record, NodeId target, WallTime) {
+    return interlock::confirm_host_fence(record, target);
   });
 }
 

@@ -25,6 +25,8 @@ class FaultInjector {
   void promote_node(NodeId node);
   // As `interlock upgrade finalize` does. A concurrent change of the record can prevent it.
   void finalize_upgrade();
+  // The same for `interlock confirm-fence`.
+  void confirm_host_fence(NodeId node);
 
   // Stalls the links from `sources` to `destinations`, and with `is_two_way` those back too.
   void cut_links(NodeMask sources, NodeMask destinations, bool is_two_way, Duration duration);
