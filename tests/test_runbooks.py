@@ -95,6 +95,12 @@ def test_rolling_restart_ends_after_a_host_was_replaced(hosts):
     hosts.run_section("Upgrade")
 
 
+def test_node_is_stopped(hosts):
+    with check_lock_survival(hosts, 0):
+        hosts.run_section("Stop a node")
+    hosts.run_script("db2", "systemctl start interlock-node@2")
+
+
 def test_upgrade_with_a_full_stop(hosts):
     hosts.run_section("Upgrade with a full stop")
 

@@ -20,6 +20,8 @@ SYSTEMCTL = r"""#!/bin/bash
 unit=${!#}
 read_value() { sed -n "s/%i/${unit#*@}/; s/^$1=//p" "/etc/systemd/${unit/@*/@}.service"; }
 if [[ $1 != start && $1 != enable && -e /run/$unit.pid ]]; then
+  [[ $1 = kill ]] || MAINPID=$(cat "/run/$unit.pid") \
+    eval "$(read_value ExecStop | sed 's/^-//; s,/usr/,/run/prefix/,')"
   kill "$([[ $1 = kill ]] && echo -KILL || echo -TERM)" "$(cat "/run/$unit.pid")"
   flock "/run/$unit.pid" rm "/run/$unit.pid"
 fi

@@ -1,11 +1,13 @@
-// Fixes the bytes of every peer message, operator query and report, and of the membership record.
-// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites the files in versions/ that are not released.
+// Fixes the bytes of every peer message, operator query and report, and of the membership record,
+// in versions/. Fixes those of the voters' and the disk service's protocols in services/.
+// With INTERLOCK_UPDATE_TRANSCRIPTS set, rewrites the files that are not released.
 // docs/internals/wire-format.md says which differences keep versions compatible.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/type_index.hpp>
 #include <cstdlib>
@@ -15,8 +17,11 @@
 #include <set>
 #include <sstream>
 
+#include "disk/disk_protocol.hpp"
 #include "message_types.hpp"
 #include "transport/hello.hpp"
+#include "voter/frames.hpp"
+#include "voter/voter_status.hpp"
 
 namespace interlock {
 namespace {
@@ -28,6 +33,8 @@ using Messages = boost::mp11::mp_list<INTERLOCK_MESSAGE_TYPES>;
 
 constexpr std::string_view kVersionDirectory =
     INTERLOCK_SOURCE_DIRECTORY "/tests/wire_format/versions";
+constexpr std::string_view kServiceDirectory =
+    INTERLOCK_SOURCE_DIRECTORY "/tests/wire_format/services";
 
 std::string read_text(const std::filesystem::path& path) {
   std::ostringstream text;
@@ -175,6 +182,15 @@ std::string format_sample(SampleBuilder& builder, std::string_view name) {
   return format_line(name, bytes);
 }
 
+std::string format_field_names(const SampleBuilder& builder) {
+  std::string text = "\n";
+  const std::string headers = read_production_headers();
+  for (const std::string& name : builder.get_aggregate_names()) {
+    text += fmt::format("{}:{}\n", name, list_field_names(headers, name, builder.get_version()));
+  }
+  return text;
+}
+
 std::string format_encodings(std::uint32_t version) {
   SampleBuilder builder(version);
   std::string text =
@@ -193,22 +209,19 @@ std::string format_encodings(std::uint32_t version) {
       text += format_sample<typename Message::Report>(builder, name + "::Report");
     }
   });
-  text += "\n";
-  const std::string headers = read_production_headers();
-  for (const std::string& name : builder.get_aggregate_names()) {
-    text += fmt::format("{}:{}\n", name, list_field_names(headers, name, version));
-  }
-  return text;
+  return text + format_field_names(builder);
 }
 
-std::filesystem::path get_version_file(std::uint32_t version) {
-  return fmt::format("{}/{}.txt", kVersionDirectory, version);
+std::filesystem::path get_version_file(std::uint32_t version,
+                                       std::string_view directory = kVersionDirectory) {
+  return fmt::format("{}/{}.txt", directory, version);
 }
 
 // Returns the checksum of each released version's file.
-std::map<std::uint32_t, std::uint64_t> read_released_versions() {
+std::map<std::uint32_t, std::uint64_t> read_released_versions(
+    std::string_view directory = kVersionDirectory) {
   std::map<std::uint32_t, std::uint64_t> checksums;
-  std::ifstream file(fmt::format("{}/released.txt", kVersionDirectory));
+  std::ifstream file(fmt::format("{}/released.txt", directory));
   EXPECT_TRUE(file.is_open());
   for (std::string line; std::getline(file, line);) {
     if (std::uint32_t version = 0; !line.starts_with('#')) {
@@ -248,6 +261,80 @@ TEST(WireFormatTest, SupportsLatestReleasedVersionUnchanged) {
   if (!released_versions.empty()) {
     EXPECT_LE(kMinProtocolVersion, released_versions.rbegin()->first);
   }
+}
+
+// Every release decodes these with no regard to trailing bytes, so they may gain optional fields.
+using GrowingServiceTypes =
+    boost::mp11::mp_list<voter::VoterHello, voter::VoterStatus, arbiter::Request, arbiter::Reply,
+                         disk::ServiceVersion>;
+using FixedServiceTypes =
+    boost::mp11::mp_list<disk::Record, disk::HeartbeatTable, disk::FlushReply, disk::BatchedWrite>;
+
+std::string format_service_encodings() {
+  using namespace disk;
+  SampleBuilder builder(kMaxProtocolVersion);
+  std::string text =
+      fmt::format("lowest versions: voter {} disk {}\nexport name: {}\nidentity: {}\noffsets: {}\n",
+                  voter::kMinVoterProtocolVersion, kMinDiskProtocolVersion,
+                  format_export_name({ExportKind::log, "ab", make_member_id(1, 2), 3,
+                                      builder.make_sample<ImagePosition>()}),
+                  format_identity(builder.make_sample<ServiceIdentity>()),
+                  fmt::join(std::array{kRecordOffset, kHeartbeatOffset, kFenceOffset,
+                                       kDiscardOffset, kWitnessOffset, kFlushOffset,
+                                       kAcknowledgementOffset, kBatchOffset, kVersionOffset},
+                            " "));
+  boost::mp11::mp_for_each<boost::mp11::mp_append<GrowingServiceTypes, FixedServiceTypes>>(
+      [&]<typename Type>(const Type&) {
+        text += format_sample<Type>(builder, "sample " + get_type_name<Type>());
+      });
+  return text + format_field_names(builder);
+}
+
+// Each line is NAME: VALUE.
+std::map<std::string, std::string> parse_lines(const std::string& text) {
+  std::map<std::string, std::string> values;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (const std::size_t index = line.find(": "); index != line.npos) {
+      values[line.substr(0, index)] = line.substr(index + 2);
+    }
+  }
+  return values;
+}
+
+// A connection to a service outlasts changes of the active version, and a voter does not know that
+// version. So each release must read the bytes of the previous one, and only append to them.
+TEST(WireFormatTest, ServiceProtocolsOnlyAppendToThoseOfPreviousRelease) {
+  const auto released_versions = read_released_versions(kServiceDirectory);
+  const std::string text = format_service_encodings();
+  const std::filesystem::path file = get_version_file(kMaxProtocolVersion, kServiceDirectory);
+  if (!released_versions.contains(kMaxProtocolVersion) &&
+      std::getenv("INTERLOCK_UPDATE_TRANSCRIPTS") != nullptr) {
+    std::ofstream(file) << text;
+  }
+  EXPECT_EQ(text, read_text(file))
+      << "if the change is intended, set INTERLOCK_UPDATE_TRANSCRIPTS=1";
+
+  const std::string previous_text =
+      read_text(get_version_file(kMinProtocolVersion, kServiceDirectory));
+  EXPECT_EQ(XXH3_64bits(previous_text.data(), previous_text.size()),
+            released_versions.at(kMinProtocolVersion));
+  const auto previous_values = parse_lines(previous_text);
+  auto values = parse_lines(text);
+  for (const auto& [name, previous_value] : previous_values) {
+    EXPECT_THAT(values[name], testing::StartsWith(previous_value)) << name;
+  }
+  boost::mp11::mp_for_each<GrowingServiceTypes>([&]<typename Type>(const Type&) {
+    if (const auto entry = previous_values.find("sample " + get_type_name<Type>());
+        entry != previous_values.end()) {
+      EXPECT_NO_THROW(decode<Type>(boost::algorithm::unhex(entry->second.substr(2))))
+          << "a new field of " << entry->first << " is not optional";
+    }
+  });
+  boost::mp11::mp_for_each<FixedServiceTypes>([&]<typename Type>(const Type&) {
+    const std::string name = "sample " + get_type_name<Type>();
+    EXPECT_EQ(values[name], previous_values.at(name)) << name;
+  });
 }
 
 template <typename... NoFields>

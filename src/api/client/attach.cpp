@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "posix/descriptor_passing.hpp"
 
@@ -27,6 +28,18 @@ void connect_socket(int socket, const sockaddr_un& address, MonotonicTime deadli
   if (result < 0) {
     throw std::system_error(errno == EINTR ? EAGAIN : errno, std::generic_category(), "connect");
   }
+}
+
+Status verify_layout_version(const NodePage& page) {
+  const std::uint32_t max_version = std::max(page.layout_version, page.max_layout_version);
+  if (page.layout_version <= kLayoutVersion && kLayoutVersion <= max_version) {
+    return {};
+  }
+  return {
+      StatusCode::unsupported,
+      fmt::format("the node serves the layouts {} to {}, and this library has {}; upgrade the {}",
+                  page.layout_version, max_version, kLayoutVersion,
+                  max_version < kLayoutVersion ? "node first" : "library")};
 }
 
 }  // namespace
@@ -82,17 +95,13 @@ Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socke
   }
   auto page =
       std::make_shared<posix::MemoryMapping>(page_file.get(), sizeof(NodePage), 0, PROT_READ);
-  const std::uint32_t version =
-      reinterpret_cast<const NodePage*>(page->get_bytes().data())->layout_version;
-  if (version != kLayoutVersion) {
-    return Status(StatusCode::invalid_argument,
-                  fmt::format("the node has layout_version={}, and this library has {}", version,
-                              kLayoutVersion));
-  }
+  INTERLOCK_RETURN_IF_ERROR(
+      verify_layout_version(*reinterpret_cast<const NodePage*>(page->get_bytes().data())));
   // The page faults and the session's first round trip would otherwise delay the first requests,
   // and with thousands of processes also the engine.
   ::madvise(page->get_bytes().data(), sizeof(NodePage), MADV_POPULATE_READ);
   auto channel = std::make_shared<ClientChannel>(std::move(doorbell), std::move(segment_file));
+  channel->header.layout_version = kLayoutVersion;
   const Duration clock_offset = max_boot_time - channel->header.node_boot_time;
   std::shared_ptr<Client> client =
       Client::create(std::move(page), std::move(channel), std::move(socket), clock_offset);

@@ -59,7 +59,20 @@ void DispatchContext::publish_completions() {
     page.protocol_version = version;
   }
   commit_numbers.publish_number();
+  if (quiesce_phase != QuiescePhase::none) [[unlikely]] {
+    publish_leaving_flag();
+  }
   ports.publish_completions();
+}
+
+void DispatchContext::publish_leaving_flag() {
+  page.is_leaving =
+      is_leaving || (quiesce_phase != QuiescePhase::none && !engine.has_running_recovery());
+}
+
+std::uint64_t DispatchContext::count_client_locks(const Statistics& statistics) const {
+  return statistics.lock_count - std::min(statistics.lock_count, statistics.orphan_count) +
+         (engine.has_pending_acknowledgement() ? 1 : 0);
 }
 
 void DispatchContext::remove_port(const Port& port) {

@@ -17,6 +17,9 @@ struct CompletedWrite {
   std::uint64_t number = 0;
 };
 
+// What a node refuses after `interlock quiesce`, unless its recovery handler has work.
+enum class QuiescePhase : std::uint8_t { none, refusing_transactions, refusing_locks };
+
 struct DispatchContext {
   // Sets the engine's time from the clock.
   void update_time();
@@ -25,6 +28,13 @@ struct DispatchContext {
   bool has_exceeded_max_silence() const;
   // Makes the capacities, and then the new completions, visible to clients.
   void publish_completions();
+  // Sets NodePage::is_leaving from `is_leaving` and `quiesce_phase`.
+  void publish_leaving_flag();
+  bool is_refusing_locks() const {
+    return quiesce_phase == QuiescePhase::refusing_locks && !engine.has_running_recovery();
+  }
+  // Counts the locks of the clients, and as one more, the acknowledgements that they await.
+  std::uint64_t count_client_locks(const Statistics& statistics) const;
   void remove_port(const Port& port);
   MembershipReply get_membership() const;
   // Calls run(), and returns the number of locks that it ended after the first. Each counts as an
@@ -55,6 +65,8 @@ struct DispatchContext {
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::deque<CompletedWrite> completed_writes{};
+  bool is_leaving = false;
+  QuiescePhase quiesce_phase = QuiescePhase::none;
 };
 
 }  // namespace interlock::detail

@@ -365,6 +365,10 @@ Status OperationExecutor::request_lock() {
                         "this node had reached max_transaction_count when the transaction began")
                : Status(StatusCode::fenced, "the node is leaving the cluster");
   }
+  if (operation_.transaction == 0 && context_.is_refusing_locks()) [[unlikely]] {
+    complete_binding(LockId::none);
+    return {RetryCause::not_member, "the node is quiesced; use another node"};
+  }
   if (operation_.is_adoption()) [[unlikely]] {
     client_.unconfirmed_adoptions.insert(get_handle_index(handle));
   }

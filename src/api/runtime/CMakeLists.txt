@@ -1,7 +1,8 @@
 interlock_add_component(runtime
   SOURCES attach_listener.cpp completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
           leave_sequence.cpp node.cpp node_log.cpp pages.cpp runtime.cpp send_thread.cpp socket_listener.cpp
-          idle_process_monitor.cpp prepared_transactions.cpp transaction.cpp waker_pool.cpp
+          idle_process_monitor.cpp prepared_transactions.cpp session_inspection.cpp
+          transaction.cpp waker_pool.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch interlock_fencing)
 
 interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluster

@@ -16,7 +16,8 @@ constexpr Duration kHandoverStallTimeout = std::chrono::seconds(1);
 bool LeaveSequence::run_steps() {
   const MonotonicTime now = context_.now;
   if (phase_ == Phase::not_started) {
-    context_.page.is_leaving = true;
+    context_.is_leaving = true;
+    context_.publish_leaving_flag();
     context_.engine.begin_handover();
     begin_phase(Phase::ending_transactions, posix::read_boot_clock() + grace_period_);
     next_count_time_ = now;
@@ -27,7 +28,7 @@ bool LeaveSequence::run_steps() {
     if (should_await_handover()) {
       phase_end_time_ = std::max(phase_end_time_, next_count_time_);
     }
-    if (now >= phase_end_time_ || !has_client_locks()) {
+    if (now >= phase_end_time_ || !has_client_work()) {
       context_.disk.suspend_new_operations();
       begin_phase(Phase::draining_disk, now + kDrainTimeout);
       // This round first publishes the outcome of the last release, which a stop would replace.
@@ -63,10 +64,9 @@ void LeaveSequence::begin_phase(Phase phase, MonotonicTime end_time) {
   next_count_time_ = kNever;
 }
 
-bool LeaveSequence::has_client_locks() const {
+bool LeaveSequence::has_client_work() const {
   const Statistics statistics = context_.engine.get_statistics();
-  return statistics.lock_count > statistics.orphan_count ||
-         context_.engine.has_pending_acknowledgement();
+  return statistics.transaction_count != 0 || context_.count_client_locks(statistics) != 0;
 }
 
 // Requests that wait for a lock which its client does not release can proceed only after the leave.
@@ -87,6 +87,7 @@ void LeaveSequence::stop_clients() {
   context_.record_final_state();
   dispatcher_.stop_clients(NodeState::left, "this node left the cluster");
   context_.engine.return_revocable_grants();
+  context_.engine.record_client_stop();
   const bool has_locks =
       context_.engine.get_statistics().lock_count != 0 || context_.engine.has_running_recovery();
   begin_phase(Phase::awaiting_lease_expiry, has_locks ? published_expiry : context_.now);

@@ -28,7 +28,7 @@ class LeaveSequence {
   };
 
   void begin_phase(Phase phase, MonotonicTime end_time);
-  bool has_client_locks() const;
+  bool has_client_work() const;
   bool should_await_handover();
   void stop_clients();
 

@@ -16,6 +16,7 @@
 #include "runtime/heap_trimmer.hpp"
 #include "runtime/idle_process_monitor.hpp"
 #include "runtime/revision_file.hpp"
+#include "runtime/session_inspection.hpp"
 #include "transport/socket.hpp"
 
 namespace interlock::detail {
@@ -130,7 +131,8 @@ void wait_for_first_lease(const NodePage& page) {
 std::shared_ptr<posix::MemoryMapping> create_page(int file) {
   auto mapping = std::make_shared<posix::MemoryMapping>(file, sizeof(NodePage));
   posix::check_result(::fcntl(file, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), "F_ADD_SEALS");
-  get_page(*mapping).layout_version = kLayoutVersion;
+  get_page(*mapping).layout_version = kMinLayoutVersion;
+  get_page(*mapping).max_layout_version = kLayoutVersion;
   return mapping;
 }
 
@@ -245,7 +247,13 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
           std::bind_front(&NodeLog::log_operator_action, &log_),
           find_cpu_protection(!connections_),
           std::move(seen.record),
-          std::move(join_delay)};
+          std::move(join_delay),
+          [this](const admin::StatusQuery& query, admin::NodeReport& report) {
+            report_sessions(loop_.get_dispatcher().get_context(), query, report);
+          },
+          [this](bool is_quiescing) {
+            return set_quiescing(loop_.get_dispatcher().get_context(), log_, is_quiescing);
+          }};
 }
 
 SessionDescription Runtime::describe_owner(LockId lock) {

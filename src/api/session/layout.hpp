@@ -21,6 +21,9 @@ namespace interlock::detail {
 
 // Rises with each release that changes the shared memory. test_session_layout.py enforces that.
 inline constexpr std::uint32_t kLayoutVersion = 6;
+// A node also serves processes of this layout, to which kLayoutVersion only appends. A process
+// needs a node of its own release or the next.
+inline constexpr std::uint32_t kMinLayoutVersion = 5;
 
 // An attaching process sends kAttachRequest to the node's socket. kAttachReply carries three
 // descriptors: the NodePage, the Segment and the doorbell.
@@ -64,8 +67,9 @@ struct Capacity {
 
 // Only the engine writes it.
 struct NodePage {
-  std::uint32_t layout_version;
+  std::uint32_t layout_version;  // The oldest that the node serves.
   Incarnation incarnation;
+  std::uint32_t max_layout_version;  // 0 on a node of layout 5.
   std::uint64_t transaction_origin;
   std::atomic<std::uint64_t> disk_size;
   bool is_admission_enabled;
@@ -103,6 +107,7 @@ struct ClientHeader {
   std::atomic<std::uint32_t> has_timed_out;   // It has stopped after NodePage::max_silence.
   std::atomic<std::uint32_t> has_read_lease;  // The application may rely on lease_expiry.
   std::atomic<std::uint32_t> has_made_call;   // Set by each call, and cleared by the idle check.
+  std::atomic<std::uint32_t> layout_version;  // 0 in a client of layout 5.
   Duration node_boot_time;  // BootTime::earliest, as the node measured it for this client.
   StopRecord stop;          // The node has closed this client alone.
   alignas(kCacheLineSize) std::atomic<std::uint64_t> next_ticket;

@@ -135,6 +135,8 @@ class Engine {
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
+  // The driver has stopped its clients, whose locks remain until leave(). See StallMonitor.
+  void record_client_stop();
   // Begins to hand this node's resources over to the other members, so that leave() disturbs no
   // request. The node keeps running meanwhile.
   void begin_handover();

@@ -36,6 +36,9 @@ class StallMonitor {
     return std::max(disk_operation_age_, roles_.keeper.get_log_stall_age());
   }
 
+  // A leave has stopped this node's clients, whose locks remain until its lease has expired.
+  void record_client_stop() { client_stop_time_ = std::min(client_stop_time_, context_.now); }
+
   void run_timers() {
     if (context_.now >= next_check_time_) {
       check_for_stall();
@@ -65,7 +68,8 @@ class StallMonitor {
     roles_.keeper_query_client.fail_older(context_.now - kAnswerTimeout, StatusCode::retryable);
     // A device that hangs still renews every lease, but delays each holder that writes.
     const KeeperLink& keeper_link = roles_.requester.get_link().get_publisher().get_keeper_link();
-    if (std::max(disk_operation_age_, keeper_link.get_pending_age()) >= kStallTimeout) {
+    if (std::max(disk_operation_age_, keeper_link.get_pending_age()) >= kStallTimeout ||
+        client_stop_time_ <= context_.now - kStallTimeout) {
       context_.outbox.broadcast(context_.view.nodes, StallNoticeMessage());
     }
     // Longer than two intervals between peer heartbeats.
@@ -148,6 +152,7 @@ class StallMonitor {
   const Rebuild& rebuild_;
   Roles roles_;
   Duration disk_operation_age_{};
+  MonotonicTime client_stop_time_ = kNever;
   MonotonicTime next_check_time_;
   MonotonicTime stalled_since_ = kNever;  // The placement of guards alone does not count.
   NodeMask unusable_masters_ = 0;

@@ -19,9 +19,9 @@ interlock_add_component(admin_client
           client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
           client/report_json.cpp
           client/settings_comparison.cpp client/text_table.cpp client/time_parser.cpp
-          client/voter_diagnosis.cpp
+          client/upgrade_checks.cpp client/voter_diagnosis.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)
 
 interlock_add_test(admin_client SOURCES client/blocker_tree_test.cpp client/diagnosis_test.cpp
-                   client/time_parser_test.cpp history/history_test.cpp
+                   client/time_parser_test.cpp client/upgrade_checks_test.cpp history/history_test.cpp
                    LIBRARIES interlock_admin_client)

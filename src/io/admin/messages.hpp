@@ -44,7 +44,8 @@ enum class QueryType : std::uint8_t {
   queue_heads,
   history,
   purge,
-  prepared
+  prepared,
+  quiesce
 };
 
 // Precedes each query.
@@ -94,6 +95,17 @@ struct ImageWait {
   bool is_confirmed = false;  // By StatusQuery::confirmed_disk_run_id of this query.
 };
 
+// The processes that are attached to a node with one layout.
+struct AttachedProcesses {
+  std::uint32_t layout_version = 0;
+  bool is_current = false;  // It is the layout of the node's own release.
+  std::uint32_t process_count = 0;
+  std::uint32_t first_process_id = 0;
+  UnknownFields unknown_fields;
+
+  bool operator==(const AttachedProcesses&) const = default;
+};
+
 struct NodeReport {
   std::string version;
   MonotonicTime time;                       // By the node's own clock.
@@ -131,6 +143,8 @@ struct NodeReport {
   std::string next_address;         // Its own address in its current file. Empty if unreadable.
   std::optional<ImageWait> image_wait;
   std::uint64_t application_lock_count = 0;  // What counts against max_lock_count.
+  AddedField<8, std::vector<AttachedProcesses>> attached_processes;  // Only with includes_keys.
+  AddedField<8, bool> is_quiescing;
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }
@@ -343,6 +357,24 @@ struct PreparedQuery {
   PreparedAction action = PreparedAction::list_transactions;
   std::string global_id;  // For list_transactions, a prefix.
   std::uint32_t limit = 0;
+};
+
+// What is left on a node.
+struct QuiesceReport {
+  std::uint32_t epoch = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t lock_count = 0;  // Of its sessions. A pending acknowledgement counts as one.
+  bool is_handing_over = false;
+
+  bool is_idle() const { return transaction_count == 0 && lock_count == 0 && !is_handing_over; }
+};
+
+// Makes the node refuse new transactions, and once it has none, new locks. Or ends that.
+struct QuiesceQuery {
+  static constexpr QueryType kType = QueryType::quiesce;
+  static constexpr std::uint32_t kFirstVersion = 8;
+  using Report = QuiesceReport;
+  bool is_quiescing = false;
 };
 
 // Keeps the `limit` resources with the highest request rates, and the `limit` others with the most

@@ -86,6 +86,7 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
       gate->revoke_admission(query.claimed_disk_run_id);
     }
     report.has_membership_subscriber = has_membership_subscriber();
+    report_sessions(query, report);
     statistics = engine.get_statistics();
     report.application_lock_count = engine.get_application_lock_count();
     if (const std::optional<ThrashingPeriod>& period = engine.get_thrashing_period()) {

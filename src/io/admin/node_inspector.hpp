@@ -63,6 +63,9 @@ struct NodeInspector {
   // Of the previous incarnation in this process. It is reported until the node has read a record.
   StoredRecord previous_record;
   JoinDelay join_delay;
+  // These two are called within run_on_engine. The first sets the fields about the sessions.
+  std::function<void(const StatusQuery&, NodeReport&)> report_sessions;
+  std::function<QuiesceReport(bool is_quiescing)> set_quiescing;
   std::shared_ptr<ImageWaitSlot> image_wait = std::make_shared<ImageWaitSlot>();
 
   // Occupies that thread for a time that depends only on the number of members.

@@ -89,6 +89,14 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const His
   return create_history_task(*inspector.config.find_node(inspector.node), query);
 }
 
+std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const QuiesceQuery& query) {
+  return std::make_unique<SingleSliceTask>([&inspector, query] {
+    QuiesceReport report;
+    inspector.run_on_engine([&](Engine&) { report = inspector.set_quiescing(query.is_quiescing); });
+    return encode(report);
+  });
+}
+
 void check_header(const NodeInspector& inspector, const QueryHeader& header) {
   if (header.version < kMinProtocolVersion || header.version > kOperatorProtocolVersion + 1) {
     throw ProtocolError(
@@ -140,6 +148,8 @@ std::unique_ptr<QueryTask> create_query_task(const NodeInspector& inspector,
       return decode_task<PurgeQuery>(inspector, decoder);
     case QueryType::prepared:
       return decode_task<PreparedQuery>(inspector, decoder);
+    case QueryType::quiesce:
+      return decode_task<QuiesceQuery>(inspector, decoder);
     case QueryType::abort:
       return decode_task<AbortQuery>(inspector, decoder);
   }

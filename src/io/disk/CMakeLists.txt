@@ -2,10 +2,12 @@ set(service_sources access_gate.cpp disk_image.cpp disk_protocol.cpp disk_servic
                     host_identity.cpp image_file.cpp image_history.cpp image_metadata.cpp
                     image_position.cpp image_snapshot.cpp flush_witnesses.cpp log_chunks.cpp
                     state_file.cpp)
+set_source_files_properties(disk_service.cpp PROPERTIES COMPILE_DEFINITIONS
+                            INTERLOCK_VERSION="${PROJECT_VERSION}")
 interlock_add_component(disk
   SOURCES backup_format.cpp client_thread.cpp control_client.cpp data_client.cpp image_backup.cpp
           log_verification.cpp nbd_channel.cpp
-          partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp
+          partial_file.cpp position_tracker.cpp run_gate.cpp service_launcher.cpp service_version.cpp
           tcp_connector.cpp tls_tunnel.cpp ${service_sources}
   LIBRARIES interlock_config interlock_lock_log interlock_shared_storage interlock_transport
             PkgConfig::gnutls PkgConfig::libnbd Threads::Threads)

@@ -17,6 +17,11 @@ namespace interlock::disk {
 // is always free to answer a liveness probe.
 inline constexpr std::size_t kWorkerCount = 16;
 
+// A connection opens at the lowest version. A later one only adds operations, which an earlier
+// service refuses with EINVAL. Version 5 adds kVersionOffset.
+inline constexpr std::uint32_t kMinDiskProtocolVersion = 4;
+inline constexpr std::uint32_t kMaxDiskProtocolVersion = 5;
+
 enum class ExportKind : std::uint8_t { data, control, snapshot, log };
 
 // Whether `kind` gives access to a shared_storage::Area.
@@ -69,6 +74,7 @@ inline constexpr std::uint64_t kRecordOffset = 0;                              /
 inline constexpr std::uint64_t kHeartbeatOffset = 1 * kMaxControlMessageSize;  // See below.
 inline constexpr std::uint64_t kFenceOffset = 2 * kMaxControlMessageSize;      // MemberId
 inline constexpr std::uint64_t kDiscardOffset = 3 * kMaxControlMessageSize;    // Any bytes.
+inline constexpr std::uint64_t kVersionOffset = 4 * kMaxControlMessageSize;    // ServiceVersion
 // A member's read at kWitnessOffset + N acknowledges the flush count N, waits until the service
 // needs it to know a later one, and returns the encoded ImagePosition. See FlushWitnesses.
 inline constexpr std::uint64_t kWitnessOffset = std::uint64_t{1} << 59;
@@ -111,6 +117,13 @@ struct HeartbeatTable {
   std::uint64_t revision = 0;
   std::vector<std::string> slots;
   ImagePosition position;
+};
+
+// A decoder ignores trailing bytes, so that later versions can add fields.
+struct ServiceVersion {
+  std::string release;
+  std::uint32_t min_version = kMinDiskProtocolVersion;
+  std::uint32_t max_version = kMaxDiskProtocolVersion;
 };
 
 // NBD transmits only a few error numbers.

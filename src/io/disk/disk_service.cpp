@@ -257,12 +257,15 @@ int DiskService::read_control(MemberId issuer, std::uint64_t offset, std::span<c
     encode(image_->get_position()).copy(buffer.data(), buffer.size());
     return 0;
   }
-  if (offset != kRecordOffset && offset != kHeartbeatOffset) {
+  if (offset != kRecordOffset && offset != kHeartbeatOffset && offset != kVersionOffset) {
     return kMalformedRequestError;
   }
   std::unique_lock lock(memory_mutex_);
   heartbeats_.position = image_->get_position();
-  const std::string value = offset == kRecordOffset ? encode(record_) : encode(heartbeats_);
+  const std::string value = offset == kRecordOffset ? encode(record_)
+                            : offset == kHeartbeatOffset
+                                ? encode(heartbeats_)
+                                : encode(ServiceVersion{INTERLOCK_VERSION});
   lock.unlock();
   std::string message = encode(static_cast<std::uint32_t>(value.size())) + value;
   message.resize(buffer.size());

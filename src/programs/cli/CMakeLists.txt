@@ -15,5 +15,6 @@ endif()
 target_link_libraries(interlock_cli PRIVATE interlock_command_line interlock_admin_client
                       interlock_cluster interlock_disk interlock_server interlock_voter_service
                       PkgConfig::hiredis)
+target_compile_definitions(interlock_cli PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")
 interlock_optimize_at_link_time(interlock_cli)
 add_dependencies(interlock_cli interlock_disk_plugin)

@@ -74,13 +74,14 @@ void ClusterClient::select_members(const MembershipRecord& record) {
   add_recorded_members();
 }
 
-std::map<NodeId, std::string> ClusterClient::send_query(QueryType type, const std::string& query,
-                                                        NodeMask nodes) {
+std::map<NodeId, std::string> ClusterClient::send_query(QueryType type, std::uint32_t version,
+                                                        const std::string& query, NodeMask nodes) {
   std::vector<NodeId> targets;
   std::vector<NodeRequest> requests;
   for (const auto& [id, node] : survey_.nodes) {
     if (node.error.empty() && (nodes & get_node_bit(id)) != 0) {
-      const QueryHeader header{.cluster_id = config_.cluster_id, .node = id, .type = type};
+      const QueryHeader header{
+          .version = version, .cluster_id = config_.cluster_id, .node = id, .type = type};
       targets.push_back(id);
       requests.push_back({node.address, encode(header) + query});
     }
@@ -91,7 +92,11 @@ std::map<NodeId, std::string> ClusterClient::send_query(QueryType type, const st
     if (results[index].is_ok()) {
       answers[targets[index]] = std::move(*results[index]);
     } else {
-      survey_.nodes[targets[index]].error = results[index].get_status().get_message();
+      const std::string& error = results[index].get_status().get_message();
+      survey_.nodes[targets[index]].error =
+          version > kOperatorProtocolVersion && error.find(kVersionRefusal) != error.npos
+              ? "its release lacks this command or option; upgrade it first"
+              : error;
     }
   }
   return answers;

@@ -5,7 +5,7 @@
 
 #include "admin/client/record_client.hpp"
 #include "admin/messages.hpp"
-#include "protocol/codec.hpp"
+#include "admin/query_version.hpp"
 #include "voter/voter_status.hpp"
 
 namespace interlock::admin {
@@ -64,7 +64,8 @@ class ClusterClient {
   std::map<NodeId, typename Query::Report> query_nodes(const Query& query,
                                                        NodeMask nodes = kAllNodes) {
     std::map<NodeId, typename Query::Report> reports;
-    for (const auto& [node, answer] : send_query(Query::kType, encode(query), nodes)) {
+    for (const auto& [node, answer] :
+         send_query(Query::kType, select_header_version(query), encode(query), nodes)) {
       try {
         Decoder(answer).read(reports[node]);
       } catch (const ProtocolError& error) {
@@ -76,8 +77,8 @@ class ClusterClient {
   }
 
  private:
-  std::map<NodeId, std::string> send_query(QueryType type, const std::string& query,
-                                           NodeMask nodes);
+  std::map<NodeId, std::string> send_query(QueryType type, std::uint32_t version,
+                                           const std::string& query, NodeMask nodes);
   void query_status(NodeMask nodes);
   // Returns the members that have to be asked, or asked again at another address.
   NodeMask add_recorded_members();

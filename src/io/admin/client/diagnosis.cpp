@@ -45,6 +45,7 @@ class Diagnoser {
     check_sockets();
     check_waits();
     check_thrashing();
+    check_quiescing();
     check_cpu_protection();
     check_uniformity("mixed_versions", "run different versions",
                      [](const NodeReport& report) { return report.version; });
@@ -459,6 +460,17 @@ class Diagnoser {
            fmt::format("{} may not use real-time priority, so thousands of runnable sessions can "
                        "cause an eviction. Set LimitRTPRIO=1 and permit sched_setattr",
                        format_nodes(nodes))});
+    }
+  }
+
+  void check_quiescing() {
+    if (const NodeMask nodes =
+            select_members([](const NodeReport& report) { return report.is_quiescing.value; })) {
+      diagnosis_.warnings.push_back(
+          {"quiesced", nodes,
+           fmt::format(
+               "new transactions are refused on {}, until a restart or `interlock unquiesce`",
+               format_nodes(nodes))});
     }
   }
 

@@ -8,6 +8,7 @@
 
 #include "admin/client/formatting.hpp"
 #include "base/text.hpp"
+#include "membership/record_changes.hpp"
 
 namespace interlock::admin {
 namespace {
@@ -73,6 +74,10 @@ void compare_settings(const Survey& survey, Diagnosis& diagnosis) {
     const NodeMask member = values.size() > 1 ? find_addressed_member(survey, key) : 0;
     const bool is_mismatch = member != 0 && !is_restart_pending(survey, member, values);
     Hosts other_hosts = all_hosts;
+    // The previous release lacks the keys of the fixed tables that this one has added.
+    if (!key.starts_with("node.") && !key.starts_with("voter.")) {
+      other_hosts.nodes &= ~find_nodes_without_version(survey.newest.record, kMaxProtocolVersion);
+    }
     for (const auto& [value, hosts] : values) {
       other_hosts.nodes &= ~hosts.nodes;
       other_hosts.includes_local_file &= !hosts.includes_local_file;
