@@ -12,7 +12,8 @@
  *
  * Ownership: the caller destroys each handle once, in any order; destroying NULL does nothing. A
  * handle that outlives its node returns INTERLOCK_FENCED. Names, labels, values and options are
- * copied before the call returns. Only the buffers of asynchronous disk operations are borrowed.
+ * copied before the call returns. Only grant data and the buffers of asynchronous disk operations
+ * are borrowed.
  *
  * Versioning: set the `size` field of a struct to its sizeof, and zero the fields that you do not
  * set. Zero selects each default, and a NULL options pointer selects all of them:
@@ -41,6 +42,7 @@ extern "C" {
 #define INTERLOCK_MAX_GLOBAL_ID_SIZE 255
 #define INTERLOCK_MAX_NAME_SIZE 255
 #define INTERLOCK_MAX_VALUE_SIZE 64
+#define INTERLOCK_MAX_PAGE_SIZE 65536
 #define INTERLOCK_MAX_LABEL_SIZE 255
 /* 32 hexadecimal digits and a terminating zero. */
 #define INTERLOCK_TRANSACTION_ID_TEXT_SIZE 33
@@ -114,6 +116,47 @@ typedef struct interlock_lock interlock_lock;
 typedef struct interlock_batch interlock_batch;
 typedef struct interlock_stop_source interlock_stop_source;
 
+typedef uint8_t interlock_page_state;
+enum {
+  /* The mode is NL or CR, the page exceeds the buffer, or no answer came in time. */
+  INTERLOCK_PAGE_UNKNOWN,
+  INTERLOCK_PAGE_CURRENT, /* The buffer has the page that was attached last. */
+  INTERLOCK_PAGE_ON_DISK, /* No node has an unwritten version. */
+  /* The buffer has the newest unwritten version. The latest is that one or the disk's. */
+  INTERLOCK_PAGE_COPY_OR_DISK,
+  /* A failed node, which is not recovered yet, may have had the latest version. The buffer has the
+   * newest unwritten version of the members, unless page_size is 0. */
+  INTERLOCK_PAGE_AWAITS_RECOVERY
+};
+
+/* What a grant carries. It and its buffer must stay valid until the request's outcome. */
+typedef struct interlock_grant_data {
+  size_t size;
+  void* page_buffer;
+  size_t page_buffer_size; /* With 0, no page is read. The other fields are output. */
+  bool is_value_valid;
+  uint8_t value_size;
+  char value[INTERLOCK_MAX_VALUE_SIZE];
+  interlock_page_state page_state;
+  size_t page_size;
+  uint64_t page_version;
+} interlock_grant_data;
+
+/* What a holder of PW or EX passes to the next holder. NULL leaves `value` or `page` as it is. */
+typedef struct interlock_release_data {
+  size_t size;
+  const void* value;
+  size_t value_size;
+  const void* page;
+  size_t page_size;
+  uint64_t page_version; /* It must rise with each change of the page. */
+  bool is_page_on_disk;  /* Otherwise the node keeps a copy until its write is confirmed. */
+} interlock_release_data;
+
+/* `name` is valid during the visit. It may call the library. */
+typedef void (*interlock_page_visitor)(const char* name, size_t name_size, uint64_t version,
+                                       void* context);
+
 typedef struct interlock_request_options {
   size_t size;
   int64_t timeout_ns; /* With has_timeout. Must not be negative. */
@@ -126,6 +169,8 @@ typedef struct interlock_request_options {
   bool fail_if_retained;   /* Fail with INTERLOCK_CONFLICT instead of waiting for a recovery. */
   uint8_t more_padding[6]; /* Ignored. */
   bool adopt_orphan;       /* Take over an orphan of this name and mode, or fail with CONFLICT. */
+  interlock_grant_data* grant_data;           /* For a call with one request. */
+  const interlock_release_data* release_data; /* For a conversion that raises no mode. */
 } interlock_request_options;
 
 /* A lock that a failed incarnation keeps until its recovery. Later versions may append fields. */
@@ -195,6 +240,7 @@ typedef struct interlock_release_options {
   bool invalidate_value; /* Flag the value block of each PW or EX lock invalid. */
   uint8_t padding[6];    /* Ignored. */
   bool orphan;           /* Leave each persistent lock in force as an orphan. */
+  const interlock_release_data* release_data; /* For the release of one lock. */
 } interlock_release_options;
 
 typedef struct interlock_transaction_options {
@@ -248,7 +294,9 @@ enum {
   INTERLOCK_EVENT_RECOVERY_REQUESTED, /* This node must recover `incarnation`. */
   INTERLOCK_EVENT_FENCED,             /* This node is no longer a member. Sent to every queue. */
   INTERLOCK_EVENT_ADMITTED,           /* The transaction may start, unless `status` is FENCED. */
-  INTERLOCK_EVENT_PREPARED            /* A prepare ended with `status`. */
+  INTERLOCK_EVENT_PREPARED,           /* A prepare ended with `status`. */
+  INTERLOCK_EVENT_PAGE_READ,          /* interlock_queue_read_page() ended with `status`. */
+  INTERLOCK_EVENT_PAGE_WRITTEN /* `page_version` is on the disk, and covers the call's page. */
 };
 
 /* Versioned by the event_size argument of interlock_queue_poll(). */
@@ -262,6 +310,7 @@ typedef struct interlock_event {
   interlock_mode mode;
   uint64_t fencing_token;            /* Of a grant in PW or EX. */
   interlock_retry_cause retry_cause; /* With INTERLOCK_RETRYABLE. */
+  uint64_t page_version;
 } interlock_event;
 
 typedef int32_t interlock_node_state;
@@ -440,6 +489,19 @@ interlock_status interlock_node_get_value(interlock_node* node, interlock_lock_i
 /* Needs PW or EX. The value is written when the lock is released or converted down. */
 interlock_status interlock_node_set_value(interlock_node* node, interlock_lock_id lock,
                                           const void* bytes, size_t byte_count);
+/* Fills `data` as a grant would, for a lock that holds a mode above CR. */
+interlock_status interlock_node_read_page(interlock_node* node, interlock_lock_id lock,
+                                          interlock_grant_data* data);
+/* Tells all nodes that the disk durably has `version` of the page. Never waits. */
+interlock_status interlock_node_confirm_page_written(interlock_node* node, const char* name,
+                                                     size_t name_size, uint64_t version);
+/* Visits the pages that were attached on this node and await such a confirmation, by name. */
+interlock_status interlock_node_list_unwritten_pages(interlock_node* node,
+                                                     interlock_page_visitor visit, void* context);
+/* A commit number rises along every chain of conflicting locks. The second function returns one
+ * above that of the first. Neither waits or sends a message. */
+interlock_status interlock_node_get_commit_number(const interlock_node* node, uint64_t* number);
+interlock_status interlock_node_issue_commit_number(interlock_node* node, uint64_t* number);
 /* Needs PW or EX. A later lock or up-conversion on the resource gets a higher token, also after a
  * rebuild or a cold start. From 1 to 2^63 - 1. */
 interlock_status interlock_node_get_fencing_token(interlock_node* node, interlock_lock_id lock,
@@ -628,6 +690,9 @@ interlock_status interlock_queue_adopt_lock(interlock_queue* queue,
                                             interlock_transaction* transaction, const char* name,
                                             size_t name_size, interlock_mode mode, void* context,
                                             interlock_lock_id* lock);
+/* `data` must stay valid until PAGE_READ. */
+interlock_status interlock_queue_read_page(interlock_queue* queue, interlock_lock_id lock,
+                                           interlock_grant_data* data, void* context);
 interlock_status interlock_queue_locate(interlock_queue* queue, const char* name, size_t name_size,
                                         void* context);
 

@@ -7,6 +7,7 @@
 
 from interlock.client import Client, Notice
 from interlock.core.client_calls import Location
+from interlock.core.page_calls import Page, PageState
 from interlock.core.prepared_calls import PreparedTransaction
 from interlock.core.query_calls import LockDetails
 from interlock.errors import (
@@ -45,6 +46,8 @@ __all__ = [
     "LockTimeoutError",
     "Mode",
     "Notice",
+    "Page",
+    "PageState",
     "PreparedTransaction",
     "Transaction",
     "TryAgainError",

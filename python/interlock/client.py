@@ -4,7 +4,7 @@ import os
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.core import client_calls, lock_calls, prepared_calls, query_calls
+from interlock.core import client_calls, lock_calls, page_calls, prepared_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.prepared_calls import PreparedTransaction
@@ -135,6 +135,27 @@ class Client:
 
     def locate(self, name: str | bytes) -> Location:
         return self._connection.run_call(client_calls.locate_resource(name))
+
+    def confirm_page_written(self, name: str | bytes, version: int) -> None:
+        """Tells all nodes that the disk durably has `version` of the page."""
+        self._connection.run_call(page_calls.confirm_page_written(name, version))
+
+    def list_unwritten_pages(self) -> dict[bytes, int]:
+        """Returns the version of each page that was attached on this node and is not confirmed."""
+        pages: dict[bytes, int] = {}
+        while part := self._connection.run_call(
+            page_calls.list_unwritten_pages(next(reversed(pages), b""))
+        ):
+            pages |= part
+        return pages
+
+    def get_commit_number(self) -> int:
+        """Returns at least each number that was issued under an earlier, conflicting lock."""
+        return self._connection.run_call(page_calls.get_commit_number())
+
+    def issue_commit_number(self) -> int:
+        """Returns a number above that of get_commit_number()."""
+        return self._connection.run_call(page_calls.issue_commit_number())
 
     def get_info(self) -> dict[str, str]:
         """Returns the fields of INFO."""

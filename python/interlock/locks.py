@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from interlock.connection import Connection
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, page_calls
 from interlock.core.lock_calls import Request
 from interlock.handles import LockHandle
 from interlock.interrupts import protect_entry
@@ -102,6 +102,14 @@ class Lock(LockHandle[Connection]):
         """Needs PW or EX. The value is written when the lock is released or converted down."""
         self._connection.restore_globals()
         self._connection.run_finalizer_call(lock_calls.set_value(self._state, value))
+
+    def get_page(self) -> page_calls.Page:
+        """Needs a mode above CR."""
+        return self._connection.run_call(page_calls.get_page(self._state))
+
+    def set_page(self, data: bytes, version: int, *, is_on_disk: bool = False) -> None:
+        """Needs PW or EX. The page passes on when the lock is released or converted down."""
+        self._connection.run_call(page_calls.set_page(self._state, data, version, is_on_disk))
 
     def _finish_exchange(self) -> None:
         if call := lock_calls.finish_exchange(self._state):

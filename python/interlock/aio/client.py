@@ -9,7 +9,7 @@ from interlock.aio.context import allow_async_with
 from interlock.aio.locks import BlockingNotice, Lock
 from interlock.aio.transaction import Transaction
 from interlock.channel import Channel
-from interlock.core import client_calls, lock_calls, prepared_calls, query_calls
+from interlock.core import client_calls, lock_calls, page_calls, prepared_calls, query_calls
 from interlock.core.client_calls import Location
 from interlock.core.lock_calls import Request
 from interlock.core.prepared_calls import PreparedTransaction
@@ -118,6 +118,27 @@ class Client:
 
     async def locate(self, name: str | bytes) -> Location:
         return await self._connection.run_call(client_calls.locate_resource(name))
+
+    async def confirm_page_written(self, name: str | bytes, version: int) -> None:
+        """Tells all nodes that the disk durably has `version` of the page."""
+        await self._connection.run_call(page_calls.confirm_page_written(name, version))
+
+    async def list_unwritten_pages(self) -> dict[bytes, int]:
+        """Returns the version of each page that was attached on this node and is not confirmed."""
+        pages: dict[bytes, int] = {}
+        while part := await self._connection.run_call(
+            page_calls.list_unwritten_pages(next(reversed(pages), b""))
+        ):
+            pages |= part
+        return pages
+
+    async def get_commit_number(self) -> int:
+        """Returns at least each number that was issued under an earlier, conflicting lock."""
+        return await self._connection.run_call(page_calls.get_commit_number())
+
+    async def issue_commit_number(self) -> int:
+        """Returns a number above that of get_commit_number()."""
+        return await self._connection.run_call(page_calls.issue_commit_number())
 
     async def get_info(self) -> dict[str, str]:
         return await self._connection.run_call(client_calls.get_info())

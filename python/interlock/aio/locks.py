@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from interlock.aio.connection import Connection
-from interlock.core import client_calls, lock_calls
+from interlock.core import client_calls, lock_calls, page_calls
 from interlock.core.lock_calls import Request
 from interlock.handles import LockHandle
 from interlock.modes import Mode
@@ -70,6 +70,14 @@ class Lock(LockHandle[Connection]):
 
     async def set_value(self, value: bytes) -> None:
         await self._connection.run_call(lock_calls.set_value(self._state, value))
+
+    async def get_page(self) -> page_calls.Page:
+        """Needs a mode above CR."""
+        return await self._connection.run_call(page_calls.get_page(self._state))
+
+    async def set_page(self, data: bytes, version: int, *, is_on_disk: bool = False) -> None:
+        """Needs PW or EX. The page passes on when the lock is released or converted down."""
+        await self._connection.run_call(page_calls.set_page(self._state, data, version, is_on_disk))
 
     def _finish_exchange(self) -> None:
         if call := lock_calls.finish_exchange(self._state):

@@ -69,7 +69,7 @@ Mode convert_mode(interlock_mode mode) {
   return static_cast<Mode>(mode);
 }
 
-RequestOptions convert_options(const interlock_request_options* options) {
+RequestOptions convert_options(const interlock_request_options* options, ReleaseData&& storage) {
   const interlock_request_options source = read_struct(options);
   RequestOptions target{.no_wait = source.no_wait,
                         .notify_blockers = source.notify_blockers,
@@ -77,6 +77,8 @@ RequestOptions convert_options(const interlock_request_options* options) {
                         .persistent = source.persistent,
                         .fail_if_retained = source.fail_if_retained,
                         .adopt_orphan = source.adopt_orphan};
+  target.grant_data = convert_grant_data(source.grant_data);
+  target.release_data = convert_release_data(source.release_data, storage);
   if (source.has_timeout) {
     target.timeout = std::chrono::nanoseconds(source.timeout_ns);
   } else if (source.timeout_ns != 0) {
@@ -86,11 +88,12 @@ RequestOptions convert_options(const interlock_request_options* options) {
   return target;
 }
 
-ReleaseOptions convert_options(const interlock_release_options* options) {
+ReleaseOptions convert_options(const interlock_release_options* options, ReleaseData&& storage) {
   const interlock_release_options source = read_struct(options);
   return {.acknowledge = source.acknowledge,
           .invalidate_value = source.invalidate_value,
-          .orphan = source.orphan};
+          .orphan = source.orphan,
+          .release_data = convert_release_data(source.release_data, storage)};
 }
 
 TransactionOptions convert_options(const interlock_transaction_options* options) {

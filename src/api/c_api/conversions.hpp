@@ -154,8 +154,14 @@ class OutputStruct {
 // From C to C++.
 
 Mode convert_mode(interlock_mode mode);
-RequestOptions convert_options(const interlock_request_options* options);
-ReleaseOptions convert_options(const interlock_release_options* options);
+// These two pass null through. The first clears the output fields.
+GrantData* convert_grant_data(interlock_grant_data* data);
+const ReleaseData* convert_release_data(const interlock_release_data* data, ReleaseData& storage);
+// The results of these two refer to `storage`, which lasts until the end of the full expression.
+RequestOptions convert_options(const interlock_request_options* options,
+                               ReleaseData&& storage = {});
+ReleaseOptions convert_options(const interlock_release_options* options,
+                               ReleaseData&& storage = {});
 TransactionOptions convert_options(const interlock_transaction_options* options);
 NodeOptions convert_options(const interlock_node_options* options);
 

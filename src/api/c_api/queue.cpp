@@ -12,16 +12,17 @@ namespace {
 constexpr std::size_t kPollChunkSize = 64;
 
 void write_event(const Event& source, std::span<std::byte> target) {
-  const interlock_event event{
-      .type = static_cast<interlock_event_type>(source.type),
-      .status = static_cast<interlock_status>(source.status),
-      .lock = static_cast<interlock_lock_id>(source.lock),
-      .context = source.context,
-      .incarnation = convert_incarnation(source.incarnation),
-      .location = convert_location(source.location),
-      .mode = static_cast<interlock_mode>(source.mode),
-      .fencing_token = source.fencing_token,
-      .retry_cause = static_cast<interlock_retry_cause>(source.retry_cause)};
+  const bool has_version = source.type == EventType::page_written;
+  const interlock_event event{.type = static_cast<interlock_event_type>(source.type),
+                              .status = static_cast<interlock_status>(source.status),
+                              .lock = static_cast<interlock_lock_id>(source.lock),
+                              .context = source.context,
+                              .incarnation = convert_incarnation(source.incarnation),
+                              .location = convert_location(source.location),
+                              .mode = static_cast<interlock_mode>(source.mode),
+                              .fencing_token = has_version ? 0 : source.fencing_token,
+                              .retry_cause = static_cast<interlock_retry_cause>(source.retry_cause),
+                              .page_version = has_version ? source.page_version : 0};
   write_struct_bytes(&event, sizeof(event), target.data(), target.size());
 }
 

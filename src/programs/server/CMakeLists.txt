@@ -8,7 +8,7 @@ interlock_add_component(server
           connection_commands.cpp connection_set.cpp disk_commands.cpp info_command.cpp
           interrupted_commands.cpp io_thread_pool.cpp list_formatter.cpp
           lock_commands.cpp lock_owners.cpp
-          lock_set.cpp node_joiner.cpp node_server.cpp pending_reply.cpp
+          lock_set.cpp node_joiner.cpp node_server.cpp page_commands.cpp pending_reply.cpp
           prepared_commands.cpp query_commands.cpp
           repeat_guard.cpp terminated_sockets.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/client_session.hpp"
+#include "server/command_arguments.hpp"
 
 namespace interlock::server {
 
@@ -36,6 +37,17 @@ void prefetch_unlock(ClientSession& session, Arguments arguments);
 Result<LockId> parse_lock_id(std::string_view text);
 // Parses the ID of one of the session's own locks.
 Result<LockId> parse_own_lock(ClientSession& session, std::string_view text);
+Result<LockId> parse_held_lock(ClientSession& session, std::string_view text);
+Progress submit_conversion(ClientSession& session, std::string_view lock_id,
+                           const RequestArguments& request);
+
+// page_commands.cpp
+Progress run_page_get(ClientSession& session, Arguments arguments);
+Progress run_page_set(ClientSession& session, Arguments arguments);
+Progress run_page_written(ClientSession& session, Arguments arguments);
+Progress run_page_unwritten(ClientSession& session, Arguments arguments);
+Progress run_commit_number_get(ClientSession& session, Arguments arguments);
+Progress run_commit_number_issue(ClientSession& session, Arguments arguments);
 
 // transaction_commands.cpp
 Progress run_unlock_all(ClientSession& session, Arguments arguments);

@@ -21,14 +21,6 @@ Status make_foreign_lock_error(LockId lock) {
   return make_lock_id_error(lock, "is not a lock of this connection");
 }
 
-Result<LockId> parse_held_lock(ClientSession& session, std::string_view text) {
-  Result<LockId> lock = parse_own_lock(session, text);
-  if (lock.is_ok() && !session.get_locks().find_lock(*lock)->held_mode) {
-    return make_lock_id_error(*lock, "is not granted yet");
-  }
-  return lock;
-}
-
 // Parses the arguments after the name or lock ID.
 Result<RequestArguments> parse_request(ClientSession& session, Arguments arguments,
                                        RequestSyntax syntax) {
@@ -129,28 +121,6 @@ Progress submit_hold(ClientSession& session, std::string_view name,
                                request.is_async);
 }
 
-Progress submit_conversion(ClientSession& session, std::string_view lock_id,
-                           const RequestArguments& request) {
-  const Result<LockId> lock = parse_own_lock(session, lock_id);
-  if (!lock.is_ok()) {
-    return session.reply_with_status(lock.get_status());
-  }
-  LockSet& locks = session.get_locks();
-  if (locks.get_async_requests().contains(*lock)) {
-    return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
-  }
-  session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
-  const auto snapshot = prepare_revert(session, *lock, request.mode, request);
-  const Status status = session.get_service().queue.request_conversion(
-      *lock, request.mode, request.options, session.get_context());
-  if (!status.is_ok()) {
-    return session.reply_with_status(status);
-  }
-  locks.set_snapshot(*lock, snapshot);
-  locks.begin_conversion(*locks.find_lock(*lock), request.mode);
-  return session.await_request({.lock = *lock}, request.is_async);
-}
-
 // Returns submit(session, name or lock ID, request), unless the request is invalid or must wait.
 Progress run_request(ClientSession& session, Arguments arguments, RequestSyntax syntax,
                      decltype(&submit_lock) submit) {
@@ -175,6 +145,36 @@ Result<LockId> parse_own_lock(ClientSession& session, std::string_view text) {
     return make_foreign_lock_error(*lock);
   }
   return lock;
+}
+
+Result<LockId> parse_held_lock(ClientSession& session, std::string_view text) {
+  Result<LockId> lock = parse_own_lock(session, text);
+  if (lock.is_ok() && !session.get_locks().find_lock(*lock)->held_mode) {
+    return make_lock_id_error(*lock, "is not granted yet");
+  }
+  return lock;
+}
+
+Progress submit_conversion(ClientSession& session, std::string_view lock_id,
+                           const RequestArguments& request) {
+  const Result<LockId> lock = parse_own_lock(session, lock_id);
+  if (!lock.is_ok()) {
+    return session.reply_with_status(lock.get_status());
+  }
+  LockSet& locks = session.get_locks();
+  if (locks.get_async_requests().contains(*lock)) {
+    return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
+  }
+  session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
+  const auto snapshot = prepare_revert(session, *lock, request.mode, request);
+  const Status status = session.get_service().queue.request_conversion(
+      *lock, request.mode, request.options, session.get_context());
+  if (!status.is_ok()) {
+    return session.reply_with_status(status);
+  }
+  locks.set_snapshot(*lock, snapshot);
+  locks.begin_conversion(*locks.find_lock(*lock), request.mode);
+  return session.await_request({.lock = *lock}, request.is_async);
 }
 
 Progress run_lock(ClientSession& session, Arguments arguments) {

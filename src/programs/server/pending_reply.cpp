@@ -38,6 +38,17 @@ void write_adoption(const PendingReply& reply, RespWriter& writer) {
   }
 }
 
+void write_page(const PendingReply& reply, RespWriter& writer) {
+  constexpr std::array kStateNames{"unknown", "current", "on_disk", "copy_or_disk",
+                                   "awaits_recovery"};
+  const GrantData& data = *reply.grant_data;
+  writer.begin_array(3);
+  writer.write_string(kStateNames.at(static_cast<std::size_t>(data.page_state)));
+  writer.write_unsigned(data.page_version);
+  data.page_size != 0 ? writer.write_string({reply.bytes.data(), data.page_size})
+                      : writer.write_null();
+}
+
 void write_failure(const PendingReply& reply, RespWriter& writer) {
   Status failure(reply.status, reply.error_message, reply.retry_cause);
   if (reply.type == ReplyType::prepare) {
@@ -85,6 +96,9 @@ void write_reply(const PendingReply& reply, RespWriter& writer) {
       break;
     case ReplyType::bytes:
       writer.write_string({reply.bytes.data(), reply.bytes.size()});
+      break;
+    case ReplyType::page:
+      write_page(reply, writer);
       break;
     case ReplyType::prepared_end:
       writer.write_integer(std::ssize(reply.locks));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <interlock/types.hpp>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,6 +19,7 @@ enum class ReplyType : std::uint8_t {
   integer,
   bytes,
   disk_write,
+  page,
   location,
   lock_list,
   rollback,
@@ -45,7 +47,8 @@ struct PendingReply {
   std::vector<std::pair<LockId, std::optional<Mode>>> changed_locks;
   std::set<LockId> converting_locks;  // Those whose requests a rollback awaits.
   std::vector<char> bytes;            // The buffer of a disk operation. A move keeps its address.
-  std::string error_message;          // Replaces that of `status`, unless it is empty.
+  std::shared_ptr<GrantData> grant_data;  // Of a page, whose buffer is `bytes`.
+  std::string error_message;              // Replaces that of `status`, unless it is empty.
   // Of an adoption.
   std::string global_id;
   std::vector<LockId> adopted_locks;  // The first of `locks`, as far as they are requested.

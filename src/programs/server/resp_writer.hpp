@@ -38,6 +38,10 @@ class RespWriter {
       write_string(std::to_string(value));
     }
   }
+  void write_unsigned(std::uint64_t value) {
+    value <= kMaxExactInteger ? write_integer(static_cast<std::int64_t>(value))
+                              : write_string(std::to_string(value));
+  }
   void write_lock_id(LockId lock) { write_integer(static_cast<std::int64_t>(lock)); }
   void write_string(std::string_view bytes);
   void write_null() { buffer_.append(is_resp3_ ? "_\r\n" : "$-1\r\n"); }
