@@ -26,7 +26,7 @@ renewal_interval_ms = 100
 suspicion_timeout_ms = 5000
 """
 REPORTS = [["status"], ["locks"], ["waits"], ["waits", "--since", "1m"], ["blockers"],
-           ["deadlocks"], ["events"], ["prepared"], ["purge", "--prefix", "nothing/"],
+           ["deadlocks"], ["events"], ["prepared"], ["purge", "--prefix", "orphan/"],
            ["top", "--interval", "100"]]
 
 probe_numbers = itertools.count()
@@ -112,6 +112,9 @@ def verify_clients(mixed, node_id):
 
 def verify_commands(mixed, tmp_path):
     for release in (OLD, NEW):
+        client = mixed.cluster.connect(0)
+        client.acquire_lock("orphan/row", "EX", "PERSISTENT")
+        assert client.run_command("TXN.END", "ORPHAN") == 1
         for arguments in REPORTS:
             result = release.run_operator(mixed.cluster, *arguments, "--json", "--timeout", 10_000)
             assert not json.loads(result.stdout).get("unanswered_nodes"), result

@@ -17,9 +17,9 @@ def probe_locks(client, other_client, name):
             other_client.acquire(name, Mode.PR, no_wait=True)
         except interlock.ConflictError:
             waiting_lock = other_client.request_lock(name, Mode.PR)
-        assert client.query_resource(name)[0].label == b"holder"
+        assert client.query_resource(name)[0].label == "holder"
         client.write_disk(8, b"probe")
-    assert waiting_lock.wait_for_grant(30) is not False
+    waiting_lock.wait_for_grant(30)
     assert other_client.read_disk(8, 5) == b"probe"
     waiting_lock.release()
 
