@@ -55,14 +55,16 @@ def run_benchmark(build_directories):
     with contextlib.ExitStack() as stack:
         programs = [path / "bin/durable_write_benchmark" for path in build_directories]
         clusters = [start_cluster(stack, path) for path in build_directories]
-        commands = {"nbdkit": [programs[0], "nbd", start_nbdkit(stack, clusters[0].directory)]}
+        plain_command = [programs[0], "nbd", start_nbdkit(stack, clusters[0].directory)]
+        commands = {"nbdkit": (plain_command, []),
+                    "nbdkit+state": (plain_command, [clusters[0].directory / "plain.state"])}
         for path, program, cluster in zip(build_directories, programs, clusters):
-            commands[str(path)] = [program, "node", cluster.config_file]
+            commands[str(path)] = ([program, "node", cluster.config_file], [])
         for depth in (1, 16):
             for _ in range(ROUND_COUNT):
-                for name, command in commands.items():
-                    result = subprocess.run([*command, str(depth)], capture_output=True, text=True,
-                                            check=True)
+                for name, (command, options) in commands.items():
+                    result = subprocess.run([*command, str(depth), *options], capture_output=True,
+                                            text=True, check=True)
                     print(f"depth={depth} {result.stdout.strip()} {name}", flush=True)
 
 
