@@ -40,6 +40,11 @@ def test_no_confirmed_booking_is_lost(faults):
     run_report(f"--duration 4 --resources 64 {fault_options}")
 
 
+def test_wiped_and_reverted_voters_lose_no_booking():
+    report = run_report("--duration 3 --voters 3 --fault wipe-voter:0@0.3 --fault revert-voter:1@2")
+    assert report["eviction_count"] == report["failed_count"] == 0
+
+
 def test_audit_finds_lost_bookings_without_recovery():
     report = run_report("--duration 1 --skip-recovery", expected_status=1)
     assert report["audit"]["damaged_confirmed_count"] > 0

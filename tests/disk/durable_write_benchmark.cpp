@@ -95,8 +95,9 @@ Latencies write_on_server(const char* uri, std::size_t depth, const char* state_
   const int state_file = state_path == nullptr ? -1 : ::open(state_path, O_WRONLY | O_CREAT, 0600);
   require_success(state_path == nullptr || state_file >= 0, "opening the state file");
   std::vector<std::future<Latencies>> connections(depth);
-  std::ranges::generate(connections,
-                        [=] { return std::async(std::launch::async, write_on_connection, uri, state_file); });
+  std::ranges::generate(connections, [=] {
+    return std::async(std::launch::async, write_on_connection, uri, state_file);
+  });
   Latencies latencies;
   for (std::future<Latencies>& connection : connections) {
     std::ranges::copy(connection.get(), std::back_inserter(latencies));

@@ -25,13 +25,15 @@ enum class FaultAction : std::uint8_t {
   restart_voter,
   pause_voter,
   resume_voter,
+  wipe_voter,
+  revert_voter,
 };
 
 // Indexed by FaultAction.
-inline constexpr std::array<std::string_view, 15> kFaultActionNames{
-    "kill",    "restart",    "pause",         "resume",      "isolate",
-    "heal",    "leave",      "starve",        "drop",        "drain",
-    "undrain", "kill-voter", "restart-voter", "pause-voter", "resume-voter"};
+inline constexpr std::array<std::string_view, 17> kFaultActionNames{
+    "kill",          "restart",     "pause",        "resume",     "isolate",     "heal",
+    "leave",         "starve",      "drop",         "drain",      "undrain",     "kill-voter",
+    "restart-voter", "pause-voter", "resume-voter", "wipe-voter", "revert-voter"};
 
 struct Fault {
   FaultAction action = FaultAction::kill;

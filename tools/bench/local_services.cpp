@@ -14,6 +14,7 @@ namespace interlock::bench {
 namespace {
 
 constexpr Duration kVoterExitTimeout = 60s;
+constexpr std::size_t kMaxStateSize = 1 << 20;
 
 }  // namespace
 
@@ -24,6 +25,10 @@ LocalStorage::LocalStorage(const Plan& plan, const std::vector<std::string>& def
   apply_config_settings(plan.config_file, default_settings, plan.options.config_settings);
   if (config_.has_voters()) {
     processes_ = take_value(start_voters(plan.config_file, plan.work_directory));
+    for (const VoterConfig& voter : config_.voters) {
+      initial_voter_states_.push_back(
+          take_value(posix::read_file(voter.state_file, kMaxStateSize)));
+    }
     return;
   }
   Result<ChildProcess> process = start_disk(plan.config_file, plan.get_log_file("disk"));
@@ -41,11 +46,20 @@ void LocalStorage::inject_voter_fault(FaultAction action, std::size_t voter_id) 
     return;
   }
   voter.send_signal(SIGKILL);
-  if (action == FaultAction::restart_voter) {
-    voter.wait_for_exit(kVoterExitTimeout);
-    voter = take_value(start_voter(plan_.config_file, voter_id,
-                                   plan_.get_log_file(fmt::format("voter-{}", voter_id))));
+  if (action == FaultAction::kill_voter) {
+    return;
   }
+  voter.wait_for_exit(kVoterExitTimeout);
+  const std::filesystem::path& state_file = config_.voters.at(voter_id).state_file;
+  if (action != FaultAction::restart_voter) {
+    remove(state_file);
+    remove(get_companion_file(state_file, ".stamps"));
+  }
+  if (action == FaultAction::revert_voter) {
+    require_ok(posix::create_file(state_file, initial_voter_states_.at(voter_id), 0600));
+  }
+  voter = take_value(start_voter(plan_.config_file, voter_id,
+                                 plan_.get_log_file(fmt::format("voter-{}", voter_id))));
 }
 
 void EnvironmentFaults::inject_fault(const Fault& fault, NodeId node, pid_t process) {

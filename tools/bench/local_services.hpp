@@ -25,6 +25,7 @@ class LocalStorage {
   const Plan& plan_;
   const ClusterConfig config_;  // Holds the reservation of the ports.
   std::vector<ChildProcess> processes_;
+  std::vector<std::string> initial_voter_states_;  // From before the first join.
 };
 
 // The actions isolate, heal, starve, drop, drain and undrain.
