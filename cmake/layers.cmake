@@ -46,7 +46,7 @@ declare_component(admin backends config deadlock disk engine lock membership met
                   recovery shared_storage transport voter)
 
 # src/api: libinterlock.
-declare_component(session posix)
+declare_component(session posix protocol)
 declare_component(client lock posix protocol session)
 declare_component(dispatch engine lock posix protocol session transport)
 declare_component(runtime client dispatch session
@@ -60,7 +60,7 @@ declare_component(sqlite storage)
 
 # src/programs: the `interlock` command.
 declare_component(cluster config posix)
-declare_component(server admin config lock posix runtime)
+declare_component(server admin config lock posix protocol runtime)
 declare_component(cli admin arbiter backends cluster config disk membership posix protocol rbd
                   runtime server shared_storage voter)
 

@@ -39,4 +39,7 @@ tag. The mapping is therefore injective, also for a client that has learned the 
 marker is drawn, and ends with its 80 random bits: 5 × 10^-17 for 64 million locks, once in a cluster's life.
 
 The tag is a suffix, so `@N/` placement and prefix filters need no change. Its first byte is 0, so it cannot complete an `@N/`.
-A new definition starts an epoch, so no member sees a name before its lockspace. A changed definition does not.
+
+**Wrong guess: that a new lockspace needs a new epoch,** so that no member sees a name before its lockspace. An epoch gives no such barrier, since
+a paused member may lag behind a grant. The order comes from the connections: a member announces each record before its next message. So
+no change of a lockspace starts a rebuild.

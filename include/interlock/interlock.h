@@ -61,7 +61,9 @@ enum {
   /* A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet. */
   INTERLOCK_UNACKNOWLEDGED,
   /* The feature needs a later version than the cluster or the node has. Nothing was changed. */
-  INTERLOCK_UNSUPPORTED
+  INTERLOCK_UNSUPPORTED,
+  /* The lockspace does not permit the user, or the disk operation. Nothing was changed. */
+  INTERLOCK_PERMISSION_DENIED
 };
 
 /* Why an operation ended with INTERLOCK_RETRYABLE. */
@@ -409,6 +411,15 @@ interlock_status interlock_node_open(const char* config_path, uint32_t node_id,
  * end when it leaves or this process dies, and persistent ones become orphans. Fails with IO_ERROR
  * if no node listens, and with RETRYABLE while that node is not a member. */
 interlock_status interlock_node_attach(const char* socket_path, interlock_node** node);
+/* The same in a lockspace, whose names, global IDs, quotas and disk access apply to each call of
+ * the handle. Fails with INVALID_ARGUMENT if it does not exist, and with PERMISSION_DENIED if this
+ * process's effective user may not open it. */
+interlock_status interlock_node_attach_lockspace(const char* socket_path, const char* lockspace,
+                                                 interlock_node** node);
+/* For a handle from interlock_node_open(), which is in the lockspace "default": creates a further
+ * handle, as interlock_node_attach_lockspace() would, and needs no socket. */
+interlock_status interlock_node_open_lockspace(interlock_node* node, const char* lockspace,
+                                               interlock_node** lockspace_node);
 /* Gives running transactions leave_grace_period_ms to end, and leaves the cluster. An attached
  * handle gives up only its own locks. */
 interlock_status interlock_node_leave(interlock_node* node);

@@ -244,7 +244,8 @@ class INTERLOCK_API CompletionQueue {
   Status flush_disk(void* context);
 
   // Delivers member_*, rebuild_completed and recovery_requested events to this queue, starting
-  // with those that the node has retained since it joined. One queue per node.
+  // with those that the node has retained since it joined. One queue per node and
+  // lockspace.
   Status subscribe_membership(void* context);
 
   // Stores up to events.size() events and returns their number, waiting up to `timeout` for the
@@ -315,6 +316,13 @@ class INTERLOCK_API Node {
   // are valid only with it. Fails with `io_error` if no node listens, and with `retryable` while
   // that node is not a member.
   static Result<Node> attach(const std::filesystem::path& socket_path);
+  // The same in a lockspace, whose names, global IDs, quotas and disk access apply to each call of
+  // the handle. Fails with `invalid_argument` if it does not exist, and with `permission_denied` if
+  // this process's effective user may not open it.
+  static Result<Node> attach(const std::filesystem::path& socket_path, std::string_view lockspace);
+  // For a handle from open(), which is in the lockspace "default": returns a further handle, as
+  // attach() would, and needs no socket.
+  Result<Node> open_lockspace(std::string_view lockspace);
   Node(Node&&) noexcept;
   Node& operator=(Node&&) noexcept;
   ~Node();

@@ -53,6 +53,8 @@ enum class StatusCode : std::uint8_t {
   unacknowledged,
   // The feature needs a later version than the cluster or the node has. Nothing was changed.
   unsupported,
+  // The lockspace does not permit the user, or the disk operation. Nothing was changed.
+  permission_denied,
 };
 
 // Returns the enumerator's name, such as "deadlock".

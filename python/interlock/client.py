@@ -27,9 +27,14 @@ class Client:
     reacts to notices. It never reconnects by itself, because its locks end with its connection.
     """
 
-    def __init__(self, socket_file: str | os.PathLike[str], *, name: str = "") -> None:
-        """`name` is the default label of the client's transactions."""
-        self._connection = Connection(socket_file, name)
+    def __init__(self, socket_file: str | os.PathLike[str], *, name: str = "",
+                 lockspace: str = client_calls.DEFAULT_LOCKSPACE) -> None:
+        """`name` is the default label of the client's transactions.
+
+        Raises CommandError if `lockspace` does not exist, and PermissionDeniedError if this
+        process's user may not open it.
+        """
+        self._connection = Connection(socket_file, name, lockspace)
 
     @protect_entry
     def __enter__(self) -> Self:

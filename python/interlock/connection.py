@@ -58,10 +58,10 @@ class _ThreadCloser:
 class Connection(FinalizerSupport):
     """Thread-safe and reentrant. It closes when it is garbage-collected."""
 
-    def __init__(self, socket_file: str | os.PathLike[str], name: str) -> None:
+    def __init__(self, socket_file: str | os.PathLike[str], name: str, lockspace: str) -> None:
         self._channel = Channel(socket_file)
         self._thread = IoThread(self._channel)
-        call = client_calls.open_session(name)
+        call = client_calls.open_session(name, lockspace)
         try:
             completion = self._submit_call(call)
             self._thread.start()

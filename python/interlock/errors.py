@@ -45,6 +45,10 @@ class UnsupportedError(CommandError):
     """The feature needs a later version than the cluster or the node has. Nothing was changed."""
 
 
+class PermissionDeniedError(CommandError):
+    """The lockspace does not permit the user, or the disk operation. Nothing was changed."""
+
+
 class ConnectionClosedError(InterlockError, ConnectionError):
     """The connection has ended, and its locks are lost. Open a new Client."""
 
@@ -57,6 +61,7 @@ _ERROR_TYPES: dict[str, type[InterlockError]] = {
     "TRYAGAIN": TryAgainError,
     "UNACKNOWLEDGED": UnacknowledgedError,
     "UNSUPPORTED": UnsupportedError,
+    "NOPERM": PermissionDeniedError,
     "FENCED": FencedError,
 }
 

@@ -13,6 +13,7 @@ interlock_add_component(simulator
           cluster/simulated_log_area.cpp cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp scenario/orphan_resolver.cpp scenario/page_workload.cpp
+          scenario/lockspace_client.cpp scenario/lockspace_schedule.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)

@@ -2,6 +2,7 @@
 
 #include "membership/testing/later_version.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
+#include "simulator/scenario/lockspace_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
 #include "simulator/scenario/upgrade_schedule.hpp"
@@ -100,9 +101,15 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
                   bool has_planned_changes) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
-  Workload workload(cluster, client, random,
-                    draw_workload_profile(random, cluster.get_node_count(), network_delay,
-                                          seed >= kFirstRangeSeed));
+  const bool has_lockspaces = seed >= kFirstLockspaceSeed;
+  LockspaceSchedule lockspace_schedule(seed);
+  WorkloadProfile profile =
+      draw_workload_profile(random, cluster.get_node_count(), network_delay,
+                            seed >= kFirstRangeSeed && (!has_lockspaces || seed % 3 == 0));
+  if (has_lockspaces) {
+    lockspace_schedule.add_names(profile);
+  }
+  Workload workload(cluster, client, random, std::move(profile));
   RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
   FaultSchedule schedule(cluster, injector, workload, random, is_extended, has_planned_changes);
@@ -115,6 +122,9 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   cluster.wait_until_stable();
   VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
   upgrade_schedule.schedule_finalization(cluster, injector, schedule);
+  if (has_lockspaces) {
+    lockspace_schedule.schedule_change(cluster, injector, schedule);
+  }
   schedule.run_faults();
   cluster.get_scheduler().run_for(workload.start_burst() + 100ms);
   workload.drain_sessions();
@@ -123,6 +133,9 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   workload.drain_sessions();
   // A delegation expires first, and then its resource. Either may take two sweeps.
   cluster.wait_until_empty(4 * kMaxLifetime + 2s);
+  if (has_lockspaces) {
+    LockspaceSchedule::check_final_state(cluster);
+  }
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ inline constexpr std::uint64_t kFirstVoterSeed = 3'000'000'000;
 // Those from this one on lock key ranges, and have no voters. One in four is extended, and another
 // has the faults of a handover seed.
 inline constexpr std::uint64_t kFirstRangeSeed = 5'000'000'000;
+// Those from this one on use three lockspaces, whose quotas change. They are like the range seeds,
+// but only one in three locks ranges.
+inline constexpr std::uint64_t kFirstLockspaceSeed = 7'000'000'000;
 
 struct SeedResult {
   std::optional<std::string> failure;

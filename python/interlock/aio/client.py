@@ -148,12 +148,13 @@ class Client:
 
 
 @allow_async_with
-async def connect(socket_file: str | os.PathLike[str], *, name: str = "") -> Client:
-    """`name` is the default label of the client's transactions."""
+async def connect(socket_file: str | os.PathLike[str], *, name: str = "",
+                  lockspace: str = client_calls.DEFAULT_LOCKSPACE) -> Client:
+    """The arguments are those of interlock.Client."""
     # A non-blocking connect() to a Unix socket cannot wait for space in the listener's backlog.
     connection = Connection(await asyncio.to_thread(Channel, socket_file))
     try:
-        await connection.run_call(client_calls.open_session(name))
+        await connection.run_call(client_calls.open_session(name, lockspace))
     except BaseException:
         connection.close()
         raise

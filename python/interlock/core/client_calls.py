@@ -22,6 +22,7 @@ from interlock.errors import (
     UnacknowledgedError,
 )
 
+DEFAULT_LOCKSPACE = "default"
 # Seconds after which a node that has not answered LEASE is taken to have no lease.
 LEASE_QUERY_TIMEOUT = 1.0
 INTEGER_PATTERN = re.compile(rb":(\d+)\r\n")
@@ -112,9 +113,10 @@ def run_command(*arguments: Argument, transaction: TransactionState | None = Non
     return Call(make_steps, timeout=timeout)
 
 
-def open_session(name: str) -> Call[None]:
+def open_session(name: str, lockspace: str) -> Call[None]:
     def make_steps(_protocol: Protocol, _call: Call[None]) -> Steps[None]:
         yield ("HELLO", 3, "SETNAME", name)
+        yield ("SELECT", 0 if lockspace == DEFAULT_LOCKSPACE else lockspace)  # For any release.
         yield ("CLIENT", "CAUSES")
         # This client never reconnects, and a failed request raises before the caller can write.
         yield ("DISK.UNGUARDED",)

@@ -21,6 +21,7 @@ static_assert(has_value(Mode::EX, INTERLOCK_EX));
 static_assert(has_value(StatusCode::io_error, INTERLOCK_IO_ERROR));
 static_assert(has_value(StatusCode::unacknowledged, INTERLOCK_UNACKNOWLEDGED));
 static_assert(has_value(StatusCode::unsupported, INTERLOCK_UNSUPPORTED));
+static_assert(has_value(StatusCode::permission_denied, INTERLOCK_PERMISSION_DENIED));
 static_assert(has_value(EventType::admitted, INTERLOCK_EVENT_ADMITTED));
 static_assert(has_value(EventType::prepared, INTERLOCK_EVENT_PREPARED));
 static_assert(has_value(RetryCause::not_member, INTERLOCK_RETRY_NOT_MEMBER));

@@ -42,6 +42,21 @@ interlock_status interlock_node_attach(const char* socket_path, interlock_node**
       node, [&] { return Node::attach(&require_pointer(socket_path, "socket_path")); });
 }
 
+interlock_status interlock_node_attach_lockspace(const char* socket_path, const char* lockspace,
+                                                 interlock_node** node) {
+  return run_handle_call(node, [&] {
+    return Node::attach(&require_pointer(socket_path, "socket_path"),
+                        &require_pointer(lockspace, "lockspace"));
+  });
+}
+
+interlock_status interlock_node_open_lockspace(interlock_node* node, const char* lockspace,
+                                               interlock_node** lockspace_node) {
+  return run_handle_call(lockspace_node, [&] {
+    return unwrap(node).open_lockspace(&require_pointer(lockspace, "lockspace"));
+  });
+}
+
 interlock_status interlock_node_leave(interlock_node* node) {
   return run_call([&] { return unwrap(node).leave(); });
 }

@@ -35,7 +35,7 @@ interlock_retry_cause interlock_get_last_retry_cause() {
 
 // All names are views of string literals, and so are zero-terminated.
 const char* interlock_get_status_name(interlock_status status) {
-  const bool is_known = status >= INTERLOCK_OK && status <= INTERLOCK_UNSUPPORTED;
+  const bool is_known = status >= INTERLOCK_OK && status <= INTERLOCK_PERMISSION_DENIED;
   return is_known ? get_status_code_name(static_cast<StatusCode>(status)).data() : nullptr;
 }
 

@@ -42,9 +42,28 @@ Status verify_layout_version(const NodePage& page) {
                   max_version < kLayoutVersion ? "node first" : "library")};
 }
 
+Status parse_attach_refusal(std::string_view reply) {
+  reply = reply.substr(0, reply.find('\r'));
+  if (reply.starts_with(kUnknownLockspaceReply)) {
+    return {StatusCode::invalid_argument,
+            escape_bytes(reply.substr(kUnknownLockspaceReply.size()))};
+  }
+  if (reply.starts_with(kPermissionDeniedReply)) {
+    return {StatusCode::permission_denied,
+            escape_bytes(reply.substr(kPermissionDeniedReply.size()))};
+  }
+  // A node of layout 5 does not know the request for a lockspace.
+  return {reply.starts_with("-ERR") ? StatusCode::unsupported : StatusCode::retryable,
+          fmt::format("the node refused to attach this process: {}",
+                      reply.empty() ? "it closed the connection" : escape_bytes(reply.substr(1))),
+          reply.starts_with("-TRYAGAIN limit") ? RetryCause::limit : RetryCause::not_member};
+}
+
 }  // namespace
 
-Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path) try {
+Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path,
+                                              std::string_view lockspace) try {
+  INTERLOCK_RETURN_IF_ERROR(validate_lockspace_name(lockspace));
   sockaddr_un address{.sun_family = AF_UNIX};
   if (socket_path.empty() || socket_path.native().size() >= sizeof(address.sun_path)) {
     return Status(StatusCode::invalid_argument,
@@ -60,7 +79,9 @@ Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socke
   const posix::BootTime boot_time = posix::measure_boot_time();
   connect_socket(socket.get(), address, deadline);
   // If this fails, the node has refused the connection, and its reply tells why.
-  ::send(socket.get(), kAttachRequest.data(), kAttachRequest.size(), MSG_NOSIGNAL);
+  const std::string request = lockspace == kDefaultLockspaceName ? std::string(kAttachRequest)
+                                                                 : make_attach_request(lockspace);
+  ::send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
   if (!posix::wait_for_events(socket.get(), POLLIN, deadline - posix::read_boot_clock())) {
     throw std::system_error(EAGAIN, std::generic_category(), "poll");
   }
@@ -80,10 +101,7 @@ Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socke
       buffer.data(), posix::check_result(
                          posix::receive_descriptors(socket.get(), buffer, descriptors), "recvmsg"));
   if (reply != kAttachReply) {
-    return Status(reply.starts_with("-TRYAGAIN limit") ? RetryCause::limit : RetryCause::not_member,
-                  fmt::format("the node refused to attach this process: {}",
-                              reply.empty() ? "it closed the connection"
-                                            : escape_bytes(reply.substr(1, reply.find('\r') - 1))));
+    return parse_attach_refusal(reply);
   }
   if (!doorbell.is_open()) {
     throw std::system_error(EMFILE, std::generic_category(), "recvmsg");

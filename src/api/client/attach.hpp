@@ -8,7 +8,8 @@
 namespace interlock::detail {
 
 // Implements Node::attach().
-Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path);
+Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socket_path,
+                                              std::string_view lockspace);
 // The second half of that: reads the node's reply from `socket`. `boot_time` was measured before
 // the request. Throws std::system_error.
 Result<std::shared_ptr<Client>> receive_attach_reply(

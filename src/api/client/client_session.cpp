@@ -24,6 +24,8 @@ std::string describe_failure(StatusCode code) {
       return "the request was cancelled to break a deadlock; roll the transaction back";
     case StatusCode::unacknowledged:
       return "the lock has the lower mode, but other nodes may not see that yet";
+    case StatusCode::permission_denied:
+      return "the lockspace does not permit this user or this disk operation";
     case StatusCode::unsupported:
       return "the cluster's active version is too low; run `interlock upgrade finalize`";
     default:
@@ -156,8 +158,8 @@ Status ClientSession::check_low_capacity(const Capacity& capacity, std::size_t c
     return {};
   }
   add_to_counter(block_.limit_refusal_count, 1);
-  return {RetryCause::limit,
-          fmt::format("this node has reached {}={}", limit_name, capacity.max_count)};
+  return make_limit_error(client_.get_page().get_lockspace_name(), limit_name,
+                          capacity.get_max_count());
 }
 
 void ClientSession::begin_call(Operation& operation, std::size_t context_count) {

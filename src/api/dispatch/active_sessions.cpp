@@ -22,6 +22,11 @@ void prefetch_sessions(std::span<SessionState* const> sessions) {
   }
 }
 
+// The sum is not a snapshot, and may be negative.
+std::uint64_t get_local_transaction_count(const SessionCounts& totals) {
+  return std::max<std::int64_t>(static_cast<std::int64_t>(totals.transaction_count), 0);
+}
+
 }  // namespace
 
 void ActiveSessions::add_session(SessionState& session) {
@@ -62,11 +67,12 @@ bool ActiveSessions::collect_counts(SessionState& session) {
   const SessionCounts counts{block.fast_grant_count, block.queue_overload_refusal_count,
                              block.limit_refusal_count, block.local_transaction_count};
   const SessionCounts previous = std::exchange(session.collected_counts, counts);
-  total_counts_.grant_count += counts.grant_count - previous.grant_count;
-  total_counts_.queue_overload_refusal_count +=
+  SessionCounts& totals = total_counts_[session.port.owner.lockspace];
+  totals.grant_count += counts.grant_count - previous.grant_count;
+  totals.queue_overload_refusal_count +=
       counts.queue_overload_refusal_count - previous.queue_overload_refusal_count;
-  total_counts_.limit_refusal_count += counts.limit_refusal_count - previous.limit_refusal_count;
-  total_counts_.transaction_count += counts.transaction_count - previous.transaction_count;
+  totals.limit_refusal_count += counts.limit_refusal_count - previous.limit_refusal_count;
+  totals.transaction_count += counts.transaction_count - previous.transaction_count;
   return counts != previous;
 }
 
@@ -74,7 +80,8 @@ void ActiveSessions::remove_client(const ClientState& client) {
   for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
     if (session) {
       collect_counts(*session);
-      total_counts_.transaction_count -= session->collected_counts.transaction_count;
+      total_counts_[client.lockspace].transaction_count -=
+          std::exchange(session->collected_counts.transaction_count, 0);
     }
   }
   std::erase_if(sessions_,
@@ -87,15 +94,22 @@ void ActiveSessions::add_statistics(Statistics& statistics) {
         session.block.get_used_slots(),
         [](const FastSlot& slot) { return slot.load_state().state == FastState::held; });
   });
-  count_refusals(statistics, RetryCause::queue_overload,
-                 total_counts_.queue_overload_refusal_count);
-  count_refusals(statistics, RetryCause::limit, total_counts_.limit_refusal_count);
-  statistics.request_count += total_counts_.grant_count;
-  statistics.grant_count += total_counts_.grant_count;
-  statistics.local_grant_count += total_counts_.grant_count;
-  // The sum is not a snapshot, and may be negative.
-  statistics.transaction_count +=
-      std::max<std::int64_t>(static_cast<std::int64_t>(total_counts_.transaction_count), 0);
+  for (const SessionCounts& totals : total_counts_) {
+    count_refusals(statistics, RetryCause::queue_overload, totals.queue_overload_refusal_count);
+    count_refusals(statistics, RetryCause::limit, totals.limit_refusal_count);
+    statistics.request_count += totals.grant_count;
+    statistics.grant_count += totals.grant_count;
+    statistics.local_grant_count += totals.grant_count;
+    statistics.transaction_count += get_local_transaction_count(totals);
+  }
+}
+
+void ActiveSessions::add_usage(LockspaceId lockspace, LockspaceUsage& usage) const {
+  const SessionCounts& totals = total_counts_[lockspace];
+  usage.retryable_count += totals.queue_overload_refusal_count + totals.limit_refusal_count;
+  usage.limit_refusal_count += totals.limit_refusal_count;
+  usage.request_count += totals.grant_count;
+  usage.transaction_count += get_local_transaction_count(totals);
 }
 
 }  // namespace interlock::detail

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "dispatch/commit_numbers.hpp"
+#include "protocol/lockspace_usage.hpp"
 
 namespace interlock::detail {
 
@@ -37,6 +38,8 @@ class ActiveSessions {
   }
   // Adds the grants, locks and transactions that only the sessions know.
   void add_statistics(Statistics& statistics);
+  // The same for one lockspace, as of the latest scan, and without its fast locks.
+  void add_usage(LockspaceId lockspace, LockspaceUsage& usage) const;
 
  private:
   void add_session(SessionState& session);
@@ -46,7 +49,7 @@ class ActiveSessions {
 
   CommitNumbers& commit_numbers_;
   std::vector<SessionState*> sessions_;
-  SessionCounts total_counts_;
+  std::array<SessionCounts, kMaxLockspaceCount> total_counts_;
 };
 
 }  // namespace interlock::detail

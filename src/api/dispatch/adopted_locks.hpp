@@ -19,11 +19,11 @@ class AdoptedLocks {
     }
   }
 
-  void record_completion(const Engine& engine) {
+  void record_completion(const Engine& engine, LockspaceId lockspace) {
     std::erase_if(adoptions_,
                   [&](const Adoption& adoption) { return !adoption.find_lock(engine); });
     for (Adoption& adoption : adoptions_) {
-      adoption.precedes_completion = true;
+      adoption.precedes_completion |= adoption.client->lockspace == lockspace;
     }
   }
 

@@ -7,12 +7,15 @@
 namespace interlock::detail {
 
 ClientState::ClientState(std::uint32_t client_id, std::shared_ptr<ClientChannel> client_channel,
-                         posix::FileDescriptor connection, PortTable& ports)
+                         posix::FileDescriptor connection, LockspaceId client_lockspace,
+                         PortTable& ports)
     : id(client_id),
       channel(std::move(client_channel)),
       socket(std::move(connection)),
+      lockspace(client_lockspace),
       reader(*this, *channel, ports) {
   process_id = posix::get_peer_process_id(socket.get());
+  user_id = posix::get_peer_user_id(socket.get());
   channel->header.node_boot_time = posix::measure_boot_time().earliest;
   issue_indexes();
 }

@@ -26,7 +26,7 @@ class ClientState {
  public:
   // `connection` is open for an attached process.
   ClientState(std::uint32_t client_id, std::shared_ptr<ClientChannel> client_channel,
-              posix::FileDescriptor connection, PortTable& ports);
+              posix::FileDescriptor connection, LockspaceId client_lockspace, PortTable& ports);
 
   bool is_attached() const { return socket.is_open(); }
   bool has_failed() const { return has_invalid_slot || channel->header.has_failed != 0; }
@@ -58,7 +58,10 @@ class ClientState {
   const std::uint32_t id;
   const std::shared_ptr<ClientChannel> channel;
   const posix::FileDescriptor socket;
-  pid_t process_id = 0;  // Of an attached process.
+  const LockspaceId lockspace;
+  // Of an attached process.
+  pid_t process_id = 0;
+  uid_t user_id = 0;
   OperationReader reader;
   Pool<HandleBinding> bindings;
   ConversionLog conversions{bindings};
@@ -68,7 +71,8 @@ class ClientState {
   std::size_t disk_operation_count = 0;
   CommitNumber commit_number = 0;  // The latest one that CommitNumbers has collected.
   bool has_invalid_slot = false;
-  bool is_closed = false;  // Its shared memory is no longer read.
+  bool is_revoked = false;  // Its lockspace has removed its user. It may only end what it has.
+  bool is_closed = false;   // Its shared memory is no longer read.
 
  private:
   bool has_published_stop_ = false;

@@ -70,6 +70,10 @@ void DelegationPublisher::transfer_locks(SessionState& session, DelegationToken 
 
 void DelegationPublisher::transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
                                         DelegationToken token) {
+  // Such a client has no fast path, so its slots say nothing.
+  if (client.lockspace != kDefaultLockspace || client.is_revoked) [[unlikely]] {
+    return;
+  }
   const std::optional<FastLock> lock = slot.try_transfer([&](DelegationToken slot_token) {
     // A session may briefly hold a slot with an outdated token, until it checks that token again.
     const bool is_selected = slot_token != 0 && (token == 0 || slot_token == token) &&

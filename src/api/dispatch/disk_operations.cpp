@@ -27,7 +27,7 @@ std::span<std::byte> map_block(ClientState& client, std::uint64_t index, std::ui
 }  // namespace
 
 Status DiskOperations::submit_operation(ClientState& client, const Operation& operation,
-                                        DataDevice::Callback callback) {
+                                        Status permission, DataDevice::Callback callback) {
   posix::MemoryMapping mapping;
   std::span<std::byte> buffer;
   if (!client.is_attached()) {
@@ -37,6 +37,10 @@ Status DiskOperations::submit_operation(ClientState& client, const Operation& op
   } else if (operation.size != 0) {
     mapping = map_buffer(client, operation);
     buffer = mapping.get_bytes();
+  }
+  // The descriptor of a refused operation has been consumed by now.
+  if (!permission.is_ok()) {
+    return permission;
   }
   if (is_suspended_) {
     ++client.disk_operation_count;

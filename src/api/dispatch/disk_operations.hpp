@@ -30,8 +30,9 @@ class DiskOperations {
  public:
   explicit DiskOperations(DataDevice& device) : device_(device) {}
 
-  // As DataDevice::submit_operation(). Throws SessionError.
-  Status submit_operation(ClientState& client, const Operation& operation,
+  // As DataDevice::submit_operation(), but fails with `permission` unless that is `ok`. Throws
+  // SessionError.
+  Status submit_operation(ClientState& client, const Operation& operation, Status permission,
                           DataDevice::Callback callback);
 
   // Later operations are accepted, but never start.

@@ -48,8 +48,6 @@ void DispatchContext::record_final_state() {
 }
 
 void DispatchContext::publish_completions() {
-  page.lock_capacity.set_used_count(engine.get_application_lock_count());
-  page.transaction_capacity.set_used_count(engine.get_transaction_count());
   if (const bool is_full = engine.is_page_memory_full();
       is_full != page.is_page_memory_full.load(std::memory_order_relaxed)) {
     page.is_page_memory_full = is_full;
@@ -62,6 +60,7 @@ void DispatchContext::publish_completions() {
   if (quiesce_phase != QuiescePhase::none) [[unlikely]] {
     publish_leaving_flag();
   }
+  lockspace_pages.publish_pages();
   ports.publish_completions();
 }
 
@@ -77,7 +76,7 @@ std::uint64_t DispatchContext::count_client_locks(const Statistics& statistics) 
 
 void DispatchContext::remove_port(const Port& port) {
   upgrades.revoke_offer(port.upgrade_key);
-  membership_feed.remove_port(port);
+  recovery_handlers.get_feed(port.owner).remove_port(port);
   grant_data.remove_port(port.id);
   ports.remove_port(port.id);
 }

@@ -5,7 +5,8 @@
 #include "dispatch/delegation_publisher.hpp"
 #include "dispatch/disk_operations.hpp"
 #include "dispatch/grant_data_table.hpp"
-#include "dispatch/membership_feed.hpp"
+#include "dispatch/lockspace_pages.hpp"
+#include "dispatch/recovery_handlers.hpp"
 #include "dispatch/upgrade_publisher.hpp"
 
 namespace interlock::detail {
@@ -56,7 +57,8 @@ struct DispatchContext {
   CommitNumbers commit_numbers{engine, page};
   GrantDataTable grant_data{engine, ports, now};
   ActiveSessions active_sessions{commit_numbers};
-  MembershipFeed membership_feed{ports};
+  LockspacePages lockspace_pages{engine, page};
+  RecoveryHandlers recovery_handlers{engine, ports};
   AdoptedLocks adopted_locks;
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
@@ -67,6 +69,7 @@ struct DispatchContext {
   std::deque<CompletedWrite> completed_writes{};
   bool is_leaving = false;
   QuiescePhase quiesce_phase = QuiescePhase::none;
+  QualifiedNameBuffer name_buffer{};  // Of the running operation.
 };
 
 }  // namespace interlock::detail

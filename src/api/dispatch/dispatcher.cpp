@@ -4,8 +4,10 @@
 
 #include "base/retry_cause.hpp"
 #include "dispatch/operation_executor.hpp"
+#include "posix/clock.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
+#include "protocol/lockspace_access.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -13,12 +15,18 @@ namespace {
 // The operations of one round, which the polled clients share, and each client's least share.
 constexpr std::size_t kRoundSize = 1024;
 constexpr std::size_t kMinShare = 16;
+// The operations of one lockspace in a reduced turn.
+constexpr std::size_t kReducedTurnSize = 32;
 constexpr std::uint32_t kCleanupSliceSize = 256;
 // A client that has been idle for this long rings its doorbell.
 constexpr Duration kMaxPolledIdleTime = std::chrono::microseconds(500);
 // An application that has not received a conversion between CW and PR for this long may be blocked
 // by another request. Its old mode then counts in deadlock detection, like any held mode.
 constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(500);
+
+std::size_t compute_client_share(std::size_t client_count) {
+  return std::max(kRoundSize / (client_count + 1), kMinShare);
+}
 
 bool may_cancel_request(OperationType type) {
   return type == OperationType::cancel || type == OperationType::cancel_requests ||
@@ -81,16 +89,16 @@ struct Dispatcher::Connection {
   MonotonicTime activity_time;
   std::uint64_t sleep_count = 0;
   bool is_polled = false;
+  bool has_missed_turn = false;
+  bool is_paused = false;  // In the latest round.
   bool has_hung_up = false;
   ScanCursor cleanup_cursor;
   MonotonicTime cleanup_start_time;
 };
 
-Dispatcher::Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& limits,
-                       DataDevice& device, transport::Poller& poller)
+Dispatcher::Dispatcher(Engine& engine, NodePage& page, DataDevice& device,
+                       transport::Poller& poller)
     : context_{engine, page, DiskOperations(device)}, poller_(poller) {
-  page.lock_capacity.max_count = limits.max_lock_count;
-  page.transaction_capacity.max_count = limits.max_transaction_count;
   context_.route_events = [this] { route_events(); };
   context_.publish_completions();
   engine.set_observer(*this);
@@ -99,7 +107,7 @@ Dispatcher::Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& li
 Dispatcher::~Dispatcher() { context_.engine.set_observer(default_requester_observer); }
 
 ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
-                                    posix::FileDescriptor socket) {
+                                    posix::FileDescriptor socket, LockspaceId lockspace) {
   if (free_client_ids_.empty()) {
     free_client_ids_.push_back(connections_.size());
     doorbell_handlers_.emplace_back(*this, connections_.size());
@@ -107,8 +115,8 @@ ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
     context_.clients.emplace_back();
   }
   const std::uint32_t id = free_client_ids_.back();
-  auto client =
-      std::make_unique<ClientState>(id, std::move(channel), std::move(socket), context_.ports);
+  auto client = std::make_unique<ClientState>(id, std::move(channel), std::move(socket), lockspace,
+                                              context_.ports);
   std::unique_ptr<Connection> connection(new Connection{*client});
   // The doorbell is edge-triggered, so it is never read.
   poller_.add(client->channel->doorbell.get(), EPOLLIN | EPOLLET, doorbell_handlers_[id]);
@@ -126,27 +134,42 @@ ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
   return *context_.clients[id];
 }
 
-void Dispatcher::add_embedded_client(std::shared_ptr<ClientChannel> channel) {
-  add_client(std::move(channel), {});
+void Dispatcher::add_embedded_client(std::shared_ptr<ClientChannel> channel,
+                                     LockspaceId lockspace) {
+  embedded_connections_.push_back(
+      connections_[add_client(std::move(channel), {}, lockspace).id].get());
 }
 
-void Dispatcher::attach_process(posix::FileDescriptor socket, int page_file) {
+void Dispatcher::attach_process(posix::FileDescriptor socket, std::string_view lockspace_name,
+                                int page_file) {
+  const auto send_refusal = [&socket](std::string_view prefix, std::string_view message) {
+    const std::string reply = fmt::format("{}{}\r\n", prefix, message);
+    ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  };
+  const Result<LockspaceId> lockspace = authorize_user(
+      context_.engine.get_lockspaces(), lockspace_name, posix::get_peer_user_id(socket.get()));
+  if (const Status& status = lockspace.get_status(); !status.is_ok()) {
+    return send_refusal(status.get_code() == StatusCode::permission_denied ? kPermissionDeniedReply
+                                                                           : kUnknownLockspaceReply,
+                        status.get_message());
+  }
   std::shared_ptr<ClientChannel> channel;
   try {
     if (!posix::is_client_descriptor(socket.get())) {
       throw std::runtime_error(fmt::format("the node is near its limit of {} open files",
                                            posix::get_descriptor_limit()));
     }
+    if (*lockspace != kDefaultLockspace) {
+      page_file = context_.lockspace_pages.find_or_add_page(*lockspace).file.get();
+    }
     channel =
         std::make_shared<ClientChannel>(ClientChannel::create_doorbell(), Segment::create_file());
   } catch (const std::exception& error) {
-    const std::string reply = fmt::format("-TRYAGAIN limit: {}\r\n", error.what());
-    ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
-    return;
+    return send_refusal("-TRYAGAIN limit: ", error.what());
   }
   posix::ForkHandler::register_socket(socket.get());
   try {
-    const ClientState& client = add_client(channel, std::move(socket));
+    const ClientState& client = add_client(channel, std::move(socket), *lockspace);
     const posix::FileDescriptor segment_file = channel->segment.take_file();
     const posix::FileDescriptor doorbell = std::move(channel->doorbell);
     const std::array descriptors{page_file, segment_file.get(), doorbell.get()};
@@ -209,9 +232,23 @@ bool Dispatcher::try_stop_polling(Connection& connection) {
 }
 
 bool Dispatcher::prepare_sleep() {
-  std::erase_if(polled_connections_,
-                [this](Connection* connection) { return try_stop_polling(*connection); });
-  return polled_connections_.empty() || context_.page.stop.is_stopped();
+  // A paused client stays polled, so that it rings no doorbell.
+  std::size_t paused_count = 0;
+  std::erase_if(polled_connections_, [&](Connection* connection) {
+    paused_count += connection->is_paused ? 1 : 0;
+    return !connection->is_paused && try_stop_polling(*connection);
+  });
+  return polled_connections_.size() == paused_count || context_.page.stop.is_stopped();
+}
+
+void Dispatcher::finish_embedded_operations() {
+  for (Connection* const connection : embedded_connections_) {
+    start_polling(*connection);
+  }
+  while (run_operations() && std::ranges::any_of(embedded_connections_, [](Connection* connection) {
+           return connection->client.reader.has_submissions();
+         })) {
+  }
 }
 
 MonotonicTime Dispatcher::mark_overdue_conversions() {
@@ -256,17 +293,14 @@ bool Dispatcher::run_operations() {
   if (context_.now >= context_.deferral_deadline) [[unlikely]] {
     expire_deferred_operations();
   }
+  context_.recovery_handlers.complete_unawaited_recoveries();
   if (context_.publisher.take_invalid_slot_flag()) [[unlikely]] {
     for (DoorbellHandler& handler : doorbell_handlers_) {
       handler.handle_events(context_.now, EPOLLIN);
     }
   }
-  const std::size_t share = std::max(kRoundSize / (polled_connections_.size() + 1), kMinShare);
-  std::size_t operation_count = 0;
+  const std::size_t operation_count = fair_share_.is_enabled() ? run_shared_round() : run_round();
   std::erase_if(polled_connections_, [&](Connection* connection) {
-    if (!connection->client.is_closed) {
-      operation_count += run_client(*connection, share);
-    }
     return (connection->client.is_closed ||
             context_.now - connection->activity_time > kMaxPolledIdleTime) &&
            try_stop_polling(*connection);
@@ -285,6 +319,54 @@ bool Dispatcher::run_operations() {
   return has_worked;
 }
 
+std::size_t Dispatcher::run_round() {
+  const std::size_t share = compute_client_share(polled_connections_.size());
+  std::size_t operation_count = 0;
+  for (Connection* const connection : polled_connections_) {
+    operation_count += connection->client.is_closed ? 0 : run_client(*connection, share);
+  }
+  return operation_count;
+}
+
+[[gnu::noinline]] std::size_t Dispatcher::run_shared_round() {
+  fair_share_.begin_round(context_.now, context_.engine.take_requested_lockspaces());
+  if (const LockspaceMask lockspaces = fair_share_.get_active_lockspaces();
+      lockspaces != context_.page.active_lockspaces.load(std::memory_order_relaxed)) {
+    context_.page.active_lockspaces = lockspaces;
+  }
+  resume_time_ = kNever;
+  const std::size_t share = compute_client_share(polled_connections_.size());
+  std::array<std::uint16_t, kMaxLockspaceCount> reduced_counts{};
+  std::size_t operation_count = 0;
+  for (Connection* const connection : polled_connections_) {
+    ClientState& client = connection->client;
+    const FairShare::Turn turn = get_turn(client);
+    std::uint16_t& reduced_count = reduced_counts[client.lockspace];
+    connection->is_paused = turn == FairShare::Turn::none && !client.is_closed;
+    if (connection->is_paused) {
+      resume_time_ = std::min(resume_time_, fair_share_.get_resume_time(client.lockspace));
+    }
+    connection->has_missed_turn = connection->is_paused || reduced_count >= kReducedTurnSize;
+    if (connection->has_missed_turn || client.is_closed) {
+      continue;
+    }
+    const bool has_submissions = client.reader.has_submissions();
+    const MonotonicTime start_time = has_submissions ? posix::read_boot_clock() : context_.now;
+    const std::size_t count = run_client(
+        *connection, turn == FairShare::Turn::full ? share : kReducedTurnSize - reduced_count);
+    if (count != 0) {
+      fair_share_.charge_time(client.lockspace, posix::read_boot_clock() - start_time);
+      reduced_count += turn == FairShare::Turn::full ? 0 : std::min(count, kReducedTurnSize);
+      operation_count += count;
+    }
+  }
+  // The clients of one lockspace take its turns in rotation.
+  if (operation_count != 0) {
+    std::ranges::stable_partition(polled_connections_, &Connection::has_missed_turn);
+  }
+  return operation_count;
+}
+
 [[gnu::flatten]] std::size_t Dispatcher::run_client(Connection& connection, std::size_t max_count) {
   ClientState& client = connection.client;
   std::size_t count = 0;
@@ -297,7 +379,9 @@ bool Dispatcher::run_operations() {
       client.reader.begin_round();
       for (OperationReader::Submission submission;
            count < max_count && client.reader.take_submission(submission); ++count) {
-        context_.active_sessions.activate_session(*submission.session);
+        if (!client.is_revoked) [[likely]] {
+          context_.active_sessions.activate_session(*submission.session);
+        }
         prefetch_next_request(context_.engine, client);
         update_wake_rank(context_.now, submission.session->port, submission.operation);
         count += context_.measure_extra_work([&] {
@@ -378,7 +462,7 @@ bool Dispatcher::clean_closed_clients() {
       return false;
     }
     const std::uint32_t id = client.id;
-    context_.membership_feed.remove_client(id);
+    context_.recovery_handlers.get_feed(client).remove_client(id);
     has_worked = true;
     connections_[id].reset();
     context_.clients[id].reset();
@@ -407,7 +491,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   for (EngineEvent& event : events_) {
     if (event.queue == 0) [[unlikely]] {
       node_events_.push_back(event.event);
-      context_.membership_feed.push_event(event.event);
+      context_.recovery_handlers.push_event(event.event);
     } else if (event.event.type == EventType::blocking ||
                event.event.type == EventType::abort_requested) {
       route_notice(event);
@@ -504,7 +588,10 @@ bool Dispatcher::is_value_optional(void* notice_context) {
 
 void Dispatcher::handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) {
   context_.commit_numbers.publish_number();
-  context_.publisher.record_grant(delegation, name, mode);
+  // Only the default lockspace's page has delegations, and only under its clients' own names.
+  if (!context_.engine.get_lockspaces().has_tag(name.bytes)) [[likely]] {
+    context_.publisher.record_grant(delegation, name, mode);
+  }
 }
 
 void Dispatcher::revoke_delegation(LockId delegation) {
@@ -530,6 +617,7 @@ void Dispatcher::stop_clients(NodeState state, std::string_view reason) noexcept
   }
   context_.page.stop.publish(state, reason);
   context_.page.lease_expiry = MonotonicTime();
+  context_.lockspace_pages.publish_stop();
   for (const std::unique_ptr<ClientState>& client : context_.clients) {
     if (client && !client->is_closed) {
       client->wake_all_threads();

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "dispatch/dispatch_context.hpp"
+#include "protocol/fair_share.hpp"
 #include "transport/poller.hpp"
 
 namespace interlock::detail {
@@ -24,8 +25,7 @@ struct LockClient {
 // invalid value blocks. A fault of the embedding process throws SessionError. Not thread-safe.
 class Dispatcher final : private RequesterObserver {
  public:
-  Dispatcher(Engine& engine, NodePage& page, const RequesterLimits& limits, DataDevice& device,
-             transport::Poller& poller);
+  Dispatcher(Engine& engine, NodePage& page, DataDevice& device, transport::Poller& poller);
   Dispatcher(const Dispatcher&) = delete;
   Dispatcher& operator=(const Dispatcher&) = delete;
   ~Dispatcher() override;
@@ -33,9 +33,14 @@ class Dispatcher final : private RequesterObserver {
   DispatchContext& get_context() { return context_; }
 
   // Throws std::system_error.
-  void add_embedded_client(std::shared_ptr<ClientChannel> channel);
-  // Answers the kAttachRequest that `socket` has sent. `page_file` has the NodePage.
-  void attach_process(posix::FileDescriptor socket, int page_file);
+  void add_embedded_client(std::shared_ptr<ClientChannel> channel, LockspaceId lockspace);
+  // The embedded clients then never pause. For a process that serves all lockspaces on one thread,
+  // and divides its time by itself.
+  void disable_embedded_pauses() { may_pause_embedded_clients_ = false; }
+  // Answers the request to attach that `socket` has sent. `page_file` has the node's NodePage.
+  void attach_process(posix::FileDescriptor socket, std::string_view lockspace_name, int page_file);
+  // Precedes each publication of completions that follows a change of the membership record.
+  void apply_lockspace_definitions();
   // Takes the engine's ID of a lock. The result is empty unless an application has that lock.
   LockClient find_owner(LockId lock);
   // Closes an attached client, whose locks stay until the lease that it has read expires. Returns
@@ -45,11 +50,7 @@ class Dispatcher final : private RequesterObserver {
   // Runs a bounded number of operations. Returns whether there was any work.
   bool run_operations();
   // Repeats that until the embedding process, which must not submit meanwhile, has none left.
-  void finish_embedded_operations() {
-    start_polling(*connections_.front());
-    while (run_operations() && context_.clients.front()->reader.has_submissions()) {
-    }
-  }
+  void finish_embedded_operations();
   // After a stall, these three replace one run_operations(). Between the first and the last, the
   // second runs the operations of all clients up to the requests that were called at `time`.
   void begin_merge();
@@ -62,6 +63,8 @@ class Dispatcher final : private RequesterObserver {
   std::vector<Event> take_node_events() { return std::exchange(node_events_, {}); }
   // Makes every client ring its doorbell. Returns false if there is work instead.
   bool prepare_sleep();
+  // When the first pause of the latest round ends. See FairShare.
+  MonotonicTime get_resume_time() const { return resume_time_; }
   // Ends the lease and every call. From then on no operation runs, and no closed client's locks
   // are released. Only the first call has an effect.
   void stop_clients(NodeState state, std::string_view reason) noexcept;
@@ -103,14 +106,25 @@ class Dispatcher final : private RequesterObserver {
     context_.page.view_lease_expiry = expiry;
   }
   bool is_recovery_handler_running() const override {
-    return context_.membership_feed.is_handler_running();
+    return context_.recovery_handlers.is_running();
   }
   void withdraw_recovery(Incarnation failed) override {
-    context_.membership_feed.record_recovery(failed);
+    context_.recovery_handlers.withdraw_recovery(failed);
   }
   void add_statistics(Statistics& statistics) override;
 
-  ClientState& add_client(std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket);
+  ClientState& add_client(std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket,
+                          LockspaceId lockspace);
+  void revoke_client(ClientState& client);
+  FairShare::Turn get_turn(const ClientState& client) const {
+    const FairShare::Turn turn = fair_share_.get_turn(client.lockspace);
+    return turn == FairShare::Turn::none && !may_pause_embedded_clients_ && !client.is_attached()
+               ? FairShare::Turn::reduced
+               : turn;
+  }
+  // These two run the polled clients, and return the number of operations.
+  std::size_t run_round();
+  std::size_t run_shared_round();
   void start_polling(Connection& connection);
   // Returns false if the client has submitted meanwhile.
   bool try_stop_polling(Connection& connection);
@@ -137,6 +151,13 @@ class Dispatcher final : private RequesterObserver {
   std::vector<Connection*> closed_connections_;
   std::vector<ClientState*> merged_clients_;  // Those that had operations at begin_merge().
   std::size_t merged_operation_count_ = 0;
+  std::vector<Connection*> embedded_connections_;
+  std::uint64_t record_revision_ = 0;
+  LockspaceTable lockspaces_;  // As last applied.
+  // The sending and answering of a request cost the engines three times as much as its dispatch.
+  FairShare fair_share_{/*cost_factor=*/4};
+  MonotonicTime resume_time_ = kNever;
+  bool may_pause_embedded_clients_ = true;
   std::vector<Event> node_events_;
   std::deque<UnconfirmedConversion> unconfirmed_conversions_;  // Some are confirmed by now.
 };

@@ -13,7 +13,7 @@ void Dispatcher::begin_merge() {
   merged_operation_count_ = 0;
   for (const std::unique_ptr<ClientState>& client : context_.clients) {
     if (client && !client->is_closed && client->reader.has_submissions() &&
-        !context_.page.stop.is_stopped()) {
+        get_turn(*client) != FairShare::Turn::none && !context_.page.stop.is_stopped()) {
       run_client(*connections_[client->id], 0);  // Only begins a round of its reader.
       merged_clients_.push_back(client.get());
     }

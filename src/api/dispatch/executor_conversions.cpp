@@ -38,6 +38,10 @@ Status OperationExecutor::convert_lock() {
   if (record.request != 0) {
     return make_pending_request_error(LockId{operation_.lock});
   }
+  if (client_.is_revoked && !is_at_least(get_application_mode(index), operation_.mode))
+      [[unlikely]] {
+    return check_user();
+  }
   conversion = {.number = operation_.notice_context,
                 .mode = operation_.mode,
                 .prior_mode = get_application_mode(index),

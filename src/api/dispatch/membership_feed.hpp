@@ -1,4 +1,4 @@
-// Delivers a node's membership events to the one queue that subscribes to them.
+// Delivers a node's membership events to the one queue of a lockspace that subscribes to them.
 #pragma once
 
 #include <algorithm>
@@ -75,10 +75,10 @@ class MembershipFeed {
   void remove_client(std::uint32_t client_id) { repeat_recoveries(client_id); }
 
   bool has_subscriber() const { return subscriber_.queue != 0; }
-  bool is_handler_running() const {
-    return has_subscriber() || std::ranges::any_of(unfinished_recoveries_, [](const auto& entry) {
-             return entry.second.has_value();
-           });
+  // Whether a client may still act on a recovery_requested.
+  bool has_delivered_recovery() const {
+    return std::ranges::any_of(unfinished_recoveries_,
+                               [](const auto& entry) { return entry.second.has_value(); });
   }
 
   // Ignores events of other types.

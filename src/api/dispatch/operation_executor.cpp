@@ -2,6 +2,7 @@
 
 #include "base/status_macros.hpp"
 #include "lock/mode.hpp"
+#include "protocol/lockspace_access.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock::detail {
@@ -11,21 +12,6 @@ namespace {
 constexpr Duration kMaxDeferral = std::chrono::milliseconds(7500);
 // Exceeds the operations that a client can submit in one round, so its backlog shrinks.
 constexpr std::size_t kDeferredSliceSize = 4096;
-
-// Resets `list` with its last part. It may be null.
-template <typename Element>
-QueryResultReply take_next_part(const Operation& operation,
-                                std::shared_ptr<EncodedList<Element>>& list) {
-  QueryResultReply reply;
-  if (list) {
-    reply.size = list->take_bytes(reply.bytes, operation.has_flag(kRangeResultFlag));
-    reply.is_last = list->is_empty();
-  }
-  if (reply.is_last) {
-    list.reset();
-  }
-  return reply;
-}
 
 // An attached process knows the offset of the node's clock to within this.
 constexpr Duration kMaxClockError = std::chrono::milliseconds(1);
@@ -42,6 +28,34 @@ void subtract_age_from_timeout(Operation& request, MonotonicTime now) {
 }
 
 }  // namespace
+
+template <typename Element>
+QueryResultReply OperationExecutor::take_next_part(
+    std::shared_ptr<EncodedList<Element>>& list) const {
+  QueryResultReply reply;
+  if (list) {
+    if (const LockspaceTable& lockspaces = engine_.get_lockspaces(); !lockspaces.is_empty()) {
+      list->filter_next_chunk([&](Element& element) {
+        const bool is_visible = lockspaces.get_lockspace(element.name) == client_.lockspace;
+        element.name.resize(lockspaces.remove_tag(element.name).size());
+        return is_visible;
+      });
+    }
+    reply.size = list->take_bytes(reply.bytes, operation_.has_flag(kRangeResultFlag));
+    reply.is_last = list->is_empty();
+  }
+  if (reply.is_last) {
+    list.reset();
+  }
+  return reply;
+}
+
+Status OperationExecutor::check_user() const {
+  return client_.is_revoked
+             ? make_user_error(engine_.get_lockspaces().get_definition(client_.lockspace),
+                               client_.user_id)
+             : Status();
+}
 
 void OperationExecutor::run_submitted(SessionState& session, std::string_view payload) {
   session_ = &session;
@@ -88,11 +102,13 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::get_fencing_token:
       return write_reply(engine_.get_fencing_token(get_lock()));
     case OperationType::prefetch_lock:
-      return engine_.prefetch_lock(payload_, operation_.mode);
+      INTERLOCK_RETURN_IF_ERROR(check_user());
+      return engine_.prefetch_lock(get_name(), operation_.mode);
     case OperationType::prefetch_release:
       return engine_.prefetch_release(get_lock());
     case OperationType::locate:
-      return engine_.locate(payload_, get_target());
+      INTERLOCK_RETURN_IF_ERROR(check_user());
+      return engine_.locate(get_name(), get_target());
     case OperationType::begin_transaction:
       return begin_transaction();
     case OperationType::request_admission:
@@ -106,9 +122,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::detach_lock:
       return engine_.detach_lock(get_transaction(), get_lock());
     case OperationType::prepare_transaction:
-      return engine_.prepare_transaction(get_transaction(), payload_, get_target());
+      return engine_.prepare_transaction(get_transaction(), get_name(), get_target());
     case OperationType::bind_global_id:
-      return engine_.bind_global_id(get_transaction(), payload_);
+      return engine_.bind_global_id(get_transaction(), get_name());
     case OperationType::end_transaction:
       return end_transaction();
     case OperationType::read_disk:
@@ -121,17 +137,18 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       context_.upgrades.revoke_offer(session_->port.upgrade_key);
       return {};
     case OperationType::sample_fast_grant:
-      engine_.record_delegated_grants(payload_, operation_.mode, kFastGrantSampleInterval);
+      engine_.record_delegated_grants(get_name(), operation_.mode, kFastGrantSampleInterval);
       return {};
     case OperationType::open_queue:
       return open_queue();
     case OperationType::close_queue:
       return close_queue();
     case OperationType::subscribe:
-      return context_.membership_feed.subscribe(
+      INTERLOCK_RETURN_IF_ERROR(check_user());
+      return context_.recovery_handlers.get_feed(client_).subscribe(
           {decode_context(operation_.notice_context), require_port(operation_.notice_port).id});
     case OperationType::unsubscribe:
-      context_.membership_feed.unsubscribe(require_port(operation_.argument));
+      context_.recovery_handlers.get_feed(client_).unsubscribe(require_port(operation_.argument));
       return {};
     case OperationType::refill_ring:
       context_.ports.refill_ring(require_port(operation_.argument));
@@ -148,13 +165,15 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::complete_recovery:
       return complete_recovery();
     case OperationType::list_retained_locks:
+      INTERLOCK_RETURN_IF_ERROR(check_user());
       session_->retained_locks = std::make_shared<EncodedList<RetainedLock>>();
       return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
                                          session_->retained_locks, get_target());
     case OperationType::take_retained_locks:
-      return write_reply(Result(take_next_part(operation_, session_->retained_locks)));
+      return write_reply(Result(take_next_part(session_->retained_locks)));
     case OperationType::release_retained_lock:
-      return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), payload_,
+      INTERLOCK_RETURN_IF_ERROR(check_user());
+      return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), get_name(),
                                            get_target());
     case OperationType::query_locks:
       return query_locks();
@@ -186,8 +205,10 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::attach_page:
       return attach_page();
     case OperationType::confirm_page_written:
-      return engine_.confirm_page_written(payload_, operation_.argument);
+      INTERLOCK_RETURN_IF_ERROR(check_user());
+      return engine_.confirm_page_written(get_name(), operation_.argument);
     case OperationType::find_unwritten_page:
+      INTERLOCK_RETURN_IF_ERROR(check_user());
       return write_reply(Result(find_unwritten_page()));
     case OperationType::padding:
       break;
@@ -202,6 +223,11 @@ void OperationExecutor::report_outcome(const Status& status) {
 }
 
 [[gnu::noinline]] void OperationExecutor::push_outcome(const Status& status) {
+  // A process of layout 5 does not know that code.
+  if (status.get_code() == StatusCode::permission_denied && client_.is_attached() &&
+      client_.channel->header.layout_version == 0) {
+    return push_outcome({StatusCode::io_error, status.get_message()});
+  }
   if (operation_.is_request()) {
     context_.grant_data.remove_request(operation_);
   }
@@ -338,7 +364,7 @@ Status OperationExecutor::request_lock() {
   client_.bind_lock(handle, operation_.transaction, operation_.mode, operation_.notice_context);
   const LockRequest request{
       .transaction = get_transaction(),
-      .name = payload_,
+      .name = get_name(),
       .mode = operation_.mode,
       .options = operation_.get_request_options(),
       .target = get_target(),
@@ -365,6 +391,10 @@ Status OperationExecutor::request_lock() {
                         "this node had reached max_transaction_count when the transaction began")
                : Status(StatusCode::fenced, "the node is leaving the cluster");
   }
+  if (client_.is_revoked) [[unlikely]] {
+    complete_binding(LockId::none);
+    return check_user();
+  }
   if (operation_.transaction == 0 && context_.is_refusing_locks()) [[unlikely]] {
     complete_binding(LockId::none);
     return {RetryCause::not_member, "the node is quiesced; use another node"};
@@ -378,7 +408,7 @@ Status OperationExecutor::request_lock() {
 }
 
 Handle OperationExecutor::find_lock() {
-  const Result<LockId> lock = engine_.find_strongest_lock(get_transaction(), payload_);
+  const Result<LockId> lock = engine_.find_strongest_lock(get_transaction(), get_name());
   if (!lock.is_ok() || *lock == LockId::none) {
     return 0;
   }
@@ -447,7 +477,8 @@ Status OperationExecutor::acknowledge_release() {
                                  .label = payload_,
                                  .victim_cost = static_cast<std::uint32_t>(operation_.size),
                                  .notice_target = notice_target,
-                                 .sequence = id.sequence});
+                                 .sequence = id.sequence,
+                                 .lockspace = client_.lockspace});
   if (started.is_ok()) {
     binding.type = BindingType::transaction;
     binding.set_transaction(started->handle);
@@ -498,7 +529,15 @@ Status OperationExecutor::submit_disk_operation() {
       }
     }
   };
-  Status status = context_.disk.submit_operation(client_, operation_, complete);
+  Status permission = check_user();
+  if (permission.is_ok()) {
+    permission =
+        check_disk_access(engine_.get_lockspaces().get_definition(client_.lockspace),
+                          operation_.type == OperationType::read_disk ? DiskAccess::read_only
+                                                                      : DiskAccess::read_write);
+  }
+  Status status =
+      context_.disk.submit_operation(client_, operation_, std::move(permission), complete);
   if (status.is_ok() && is_ordered) {
     client_.write_barrier.begin_write(port);
   }
@@ -569,7 +608,8 @@ Status OperationExecutor::query_locks() {
   if (operation_.argument > static_cast<std::uint64_t>(LockQueryType::end_prepared)) {
     throw SessionError("a lock query has an unknown type");
   }
-  LockQuery query{static_cast<LockQueryType>(operation_.argument), {payload_}};
+  INTERLOCK_RETURN_IF_ERROR(check_user());
+  LockQuery query{static_cast<LockQueryType>(operation_.argument), {get_name()}};
   query.filter.is_prefix = operation_.notice_context != 0;
   if (operation_.has_flag(kTransactionFilterFlag)) {
     query.filter.transaction = {operation_.lock, operation_.transaction};
@@ -581,7 +621,7 @@ Status OperationExecutor::query_locks() {
 
 QueryResultReply OperationExecutor::take_query_result() {
   auto& results = require_port(operation_.argument).get_query_results();
-  const QueryResultReply reply = take_next_part(operation_, results[operation_.size]);
+  const QueryResultReply reply = take_next_part(results[operation_.size]);
   if (reply.is_last) {
     results.erase(operation_.size);
   }
@@ -590,9 +630,9 @@ QueryResultReply OperationExecutor::take_query_result() {
 
 Status OperationExecutor::complete_recovery() {
   const auto member = static_cast<MemberId>(operation_.argument);
-  INTERLOCK_RETURN_IF_ERROR(engine_.complete_recovery(member));
-  context_.membership_feed.record_recovery(get_incarnation(member));
-  context_.adopted_locks.record_completion(engine_);
+  INTERLOCK_RETURN_IF_ERROR(check_user());
+  INTERLOCK_RETURN_IF_ERROR(context_.recovery_handlers.complete_recovery(client_, member));
+  context_.adopted_locks.record_completion(engine_, client_.lockspace);
   return {};
 }
 

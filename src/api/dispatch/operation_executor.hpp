@@ -29,6 +29,17 @@ class OperationExecutor {
   // Returns the ID of the client's port, or 0 if that is a queue which has been closed.
   PortId resolve_port(std::uint64_t id) const;
   Port& require_port(std::uint64_t id) const;
+  // The one boundary between a client's names and the engine's. Returns the payload, which is a
+  // resource name or a global ID, as a qualified name of the client's lockspace.
+  std::string_view get_name() const {
+    return engine_.get_lockspaces().qualify_name(client_.lockspace, payload_, context_.name_buffer);
+  }
+  // Takes the next bytes of `list`, which may be null, and resets it with its last part. They have
+  // only the client's lockspace, and its names.
+  template <typename Element>
+  QueryResultReply take_next_part(std::shared_ptr<EncodedList<Element>>& list) const;
+  // Precedes each operation that locks, lists or uses the disk.
+  Status check_user() const;
   EventTarget get_target() const { return {decode_context(operation_.context), operation_.port}; }
   // These return `none` for a handle that is not bound, which the engine then refuses.
   LockId find_engine_lock(Handle handle) const;

@@ -2,14 +2,14 @@ interlock_add_component(runtime
   SOURCES attach_listener.cpp completion_queue.cpp engine_loop.cpp io_driver.cpp log_sink.cpp
           leave_sequence.cpp node.cpp node_log.cpp pages.cpp runtime.cpp send_thread.cpp socket_listener.cpp
           idle_process_monitor.cpp prepared_transactions.cpp session_inspection.cpp
-          transaction.cpp waker_pool.cpp
+          node_lockspaces.cpp transaction.cpp waker_pool.cpp
   LIBRARIES interlock_admin interlock_client interlock_disk interlock_dispatch interlock_fencing)
 
 interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluster
                    SOURCES attached_client_test.cpp blocking_call_test.cpp completion_queue_test.cpp
                            concurrency_test.cpp engine_features_test.cpp
                            fast_path_test.cpp host_process_test.cpp leave_test.cpp
-                           node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
+                           lockspace_test.cpp node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
                            prepared_transactions_test.cpp recovery_handler_test.cpp
                            wait_bound_test.cpp)
 interlock_add_test(page SOURCES page_test.cpp LIBRARIES interlock_runtime interlock_cluster)

@@ -18,6 +18,25 @@ constexpr int kRetryIntervalMs = 100;
 constexpr std::string_view kRefusal =
     "-ERR this node is embedded in an application, and its socket serves only Node::attach\r\n";
 
+// Returns the name of the lockspace, if `request` is complete.
+std::optional<std::string_view> parse_attach_request(std::string_view request) {
+  if (request == kAttachRequest) {
+    return kDefaultLockspaceName;
+  }
+  const std::size_t size_end = request.find('\n', kLockspaceAttachPrefix.size());
+  if (size_end == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const std::string_view name = request.substr(size_end + 1, request.size() - size_end - 3);
+  return request == make_attach_request(name) ? std::optional(name) : std::nullopt;
+}
+
+bool is_incomplete_request(std::string_view request) {
+  return kAttachRequest.starts_with(request) || kLockspaceAttachPrefix.starts_with(request) ||
+         (request.starts_with(kLockspaceAttachPrefix) && std::ranges::count(request, '\n') < 5 &&
+          request.size() < make_attach_request(std::string(kMaxLockspaceNameSize, 'a')).size());
+}
+
 }  // namespace
 
 AttachListener::AttachListener(std::unique_ptr<SocketListener> listener, Attacher attach)
@@ -61,9 +80,9 @@ bool AttachListener::read_request(Handshake& handshake) {
     return size == 0 || errno != EAGAIN || std::chrono::steady_clock::now() > handshake.deadline;
   }
   handshake.request.append(buffer.data(), size);
-  if (handshake.request == kAttachRequest) {
-    attach_(std::move(handshake.socket));
-  } else if (kAttachRequest.starts_with(handshake.request)) {
+  if (const std::optional<std::string_view> lockspace = parse_attach_request(handshake.request)) {
+    attach_(std::move(handshake.socket), *lockspace);
+  } else if (is_incomplete_request(handshake.request)) {
     return false;
   } else {
     ::send(handshake.socket.get(), kRefusal.data(), kRefusal.size(), MSG_NOSIGNAL);

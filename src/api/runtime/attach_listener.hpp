@@ -15,7 +15,7 @@ namespace interlock::detail {
 // Reads each connection's request on a thread of its own.
 class AttachListener {
  public:
-  using Attacher = std::function<void(posix::FileDescriptor socket)>;
+  using Attacher = std::function<void(posix::FileDescriptor socket, std::string_view lockspace)>;
 
   // `listener` has published its socket. Throws std::system_error.
   AttachListener(std::unique_ptr<SocketListener> listener, Attacher attach);

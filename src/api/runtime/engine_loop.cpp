@@ -27,12 +27,12 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
       send_thread_(send_queue_, poller_.get_read_ahead(),
                    resources.config.policy.send_thread_threshold_percent),
       driver_(resources, engine_, poller_, send_queue_, tasks_),
-      dispatcher_(engine_, page, resources.config.limits, driver_, poller_),
+      dispatcher_(engine_, page, driver_, poller_),
       leave_(dispatcher_, resources.config.sessions.leave_grace_period) {
   page.default_lock_timeout = resources.config.sessions.default_lock_timeout;
   page.max_silence = resources.config.timing.suspicion_timeout + kSilenceMargin;
   page.heartbeat_time = posix::read_boot_clock();
-  dispatcher_.add_embedded_client(std::move(channel));
+  dispatcher_.add_embedded_client(std::move(channel), kDefaultLockspace);
 }
 
 NodeStatus EngineLoop::run(MonotonicTime start_time, const std::function<void()>& report_join) {
@@ -162,10 +162,7 @@ void EngineLoop::publish_membership() {
   if (expiry != page_.lease_expiry.load(std::memory_order_relaxed)) {
     page_.lease_expiry = expiry;
   }
-  if (const bool is_thrashing = engine_.get_thrashing_period().has_value();
-      is_thrashing != page_.is_thrashing.load(std::memory_order_relaxed)) {
-    page_.is_thrashing = is_thrashing;
-  }
+  dispatcher_.apply_lockspace_definitions();
   context_.ports.notify_lease_waiters(context_.now, context_.now < expiry);
   if (membership.get_self() != MemberId::none) {
     log_.log_progress(engine_, context_.now);
@@ -208,7 +205,8 @@ void EngineLoop::wait_for_input() {
     preemptions_.record_step(now, posix::read_boot_clock());
   } else if (dispatcher_.prepare_sleep()) {
     pollfd request{poller_.get_descriptor(), POLLIN};
-    const timespec timeout = posix::make_timespec(deadline_ - now);
+    const timespec timeout =
+        posix::make_timespec(std::min(deadline_, dispatcher_.get_resume_time()) - now);
     ::ppoll(&request, 1, &timeout, nullptr);
   }
 }

@@ -100,9 +100,13 @@ Result<Node> HandleAccess::make_opened_node(Result<std::unique_ptr<detail::Runti
 }
 
 Result<Node> Node::attach(const std::filesystem::path& socket_path) {
+  return attach(socket_path, kDefaultLockspaceName);
+}
+
+Result<Node> Node::attach(const std::filesystem::path& socket_path, std::string_view lockspace) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(posix::reserve_standard_descriptors());
-  Result<std::shared_ptr<Client>> client = detail::attach_client(socket_path);
+  Result<std::shared_ptr<Client>> client = detail::attach_client(socket_path, lockspace);
   INTERLOCK_RETURN_IF_ERROR(client.get_status());
   return HandleAccess::make_attached_node(*std::move(client));
 }
@@ -343,7 +347,10 @@ Status Node::leave() {
   if (client_->is_forked_child()) {
     return client_->make_stopped_error();
   }
-  return runtime_ ? runtime_->leave() : client_->detach();
+  if (runtime_) {
+    return runtime_->leave();
+  }
+  return client_->is_attached() ? client_->detach() : Status();  // See open_server_lockspace().
 }
 
 void set_blocked_peers(Node& node, NodeMask peers) {
@@ -362,8 +369,8 @@ bool run_on_engine_thread(Node& node, const std::function<void(const OperationRu
   return HandleAccess::get_runtime(node).run_client_calls(function);
 }
 
-void attach_process(Node& node, posix::FileDescriptor socket) {
-  HandleAccess::get_runtime(node).attach_process(std::move(socket));
+void attach_process(Node& node, posix::FileDescriptor socket, std::string_view lockspace) {
+  HandleAccess::get_runtime(node).attach_process(std::move(socket), lockspace);
 }
 
 }  // namespace interlock

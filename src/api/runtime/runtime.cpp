@@ -236,24 +236,25 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
     positions->get_run_gate()->set_continuity(seen.continuity);
   }
   admin::JoinDelay join_delay = connections_ ? connections_->get_join_delay() : admin::JoinDelay();
-  return {config_,
-          node,
-          run_on_engine,
-          [this] { return loop_.get_dispatcher().get_context().membership_feed.has_subscriber(); },
-          std::bind_front(&Runtime::describe_owner, this),
-          std::bind_front(&Runtime::terminate_owner, this),
-          loop_.get_driver().get_disk_positions(),
-          [this] { return connections_ || has_published_socket_; },
-          std::bind_front(&NodeLog::log_operator_action, &log_),
-          find_cpu_protection(!connections_),
-          std::move(seen.record),
-          std::move(join_delay),
-          [this](const admin::StatusQuery& query, admin::NodeReport& report) {
-            report_sessions(loop_.get_dispatcher().get_context(), query, report);
-          },
-          [this](bool is_quiescing) {
-            return set_quiescing(loop_.get_dispatcher().get_context(), log_, is_quiescing);
-          }};
+  return {
+      config_,
+      node,
+      run_on_engine,
+      [this] { return loop_.get_dispatcher().get_context().recovery_handlers.has_subscribers(); },
+      std::bind_front(&Runtime::describe_owner, this),
+      std::bind_front(&Runtime::terminate_owner, this),
+      loop_.get_driver().get_disk_positions(),
+      [this] { return connections_ || has_published_socket_; },
+      std::bind_front(&NodeLog::log_operator_action, &log_),
+      find_cpu_protection(!connections_),
+      std::move(seen.record),
+      std::move(join_delay),
+      [this](const admin::StatusQuery& query, admin::NodeReport& report) {
+        report_sessions(loop_.get_dispatcher().get_context(), query, report);
+      },
+      [this](bool is_quiescing) {
+        return set_quiescing(loop_.get_dispatcher().get_context(), log_, is_quiescing);
+      }};
 }
 
 SessionDescription Runtime::describe_owner(LockId lock) {
@@ -398,7 +399,25 @@ Status Runtime::record_process(pid_t process_id) {
              : processes->add_process(process_id);
 }
 
-void Runtime::attach_process(posix::FileDescriptor socket) {
+Result<std::shared_ptr<Client>> Runtime::add_embedded_client(LockspaceId lockspace) {
+  Result<std::shared_ptr<Client>> client = Status(StatusCode::fenced, "the node has stopped");
+  run_on_engine_thread([&](EngineLoop& loop) {
+    try {
+      if (loop.prepare_operations()) {
+        Dispatcher& dispatcher = loop.get_dispatcher();
+        const auto channel = std::make_shared<ClientChannel>(ClientChannel::create_doorbell());
+        client = Client::create(
+            dispatcher.get_context().lockspace_pages.find_or_add_page(lockspace).mapping, channel);
+        dispatcher.add_embedded_client(channel, lockspace);
+      }
+    } catch (const std::system_error& error) {
+      client = Status(RetryCause::limit, error.what());
+    }
+  });
+  return client;
+}
+
+void Runtime::attach_process(posix::FileDescriptor socket, std::string_view lockspace) {
   // The socket server has recorded the process with its connection.
   if (const Status status =
           connections_ ? Status() : record_process(posix::get_peer_process_id(socket.get()));
@@ -406,10 +425,11 @@ void Runtime::attach_process(posix::FileDescriptor socket) {
     refuse_connection(socket, status.get_message());
     return;
   }
-  loop_.get_tasks().post_task(
-      [this, owner = std::make_shared<posix::FileDescriptor>(std::move(socket))] {
-        loop_.get_dispatcher().attach_process(std::move(*owner), page_file_.get());
-      });
+  loop_.get_tasks().post_task([this,
+                               owner = std::make_shared<posix::FileDescriptor>(std::move(socket)),
+                               name = std::string(lockspace)] {
+    loop_.get_dispatcher().attach_process(std::move(*owner), name, page_file_.get());
+  });
 }
 
 void Runtime::run_engine_thread() {
@@ -432,6 +452,9 @@ void Runtime::run_engine_thread() {
     if (const Duration timeout = config_.sessions.idle_transaction_timeout;
         timeout != Duration::zero()) {
       idle_process_monitor.emplace(loop_, timeout, log_.get_logger());
+    }
+    if (connections_) {
+      loop_.get_dispatcher().disable_embedded_pauses();
     }
     status = loop_.run(inspector_.join_delay.end_time, [this] { report_join_or_stop(); });
     const MembershipAgent& membership = loop_.get_engine().get_membership();

@@ -38,8 +38,10 @@ class Runtime {
   bool run_on_engine_thread(const std::function<void(EngineLoop&)>& function);
   // Implements the run_on_engine_thread() of server_hooks.hpp.
   bool run_client_calls(const std::function<void(const OperationRunner&)>& function);
-  // Answers the kAttachRequest that `socket` has sent, and serves that process.
-  void attach_process(posix::FileDescriptor socket);
+  // Answers the request to attach that `socket` has sent, and serves that process.
+  void attach_process(posix::FileDescriptor socket, std::string_view lockspace);
+  // Implements the open_server_lockspace() of server_hooks.hpp.
+  Result<std::shared_ptr<Client>> add_embedded_client(LockspaceId lockspace);
 
   void begin_leave() { loop_.request_leave(); }
   // Implements Node::leave(). Returns once the engine thread has exited.

@@ -19,7 +19,17 @@ Result<Node> open_server_node(const std::filesystem::path& config_path, NodeId i
 
 // Answers the ATTACH command that `socket` has sent, and serves that process. `node` is one that
 // this process has opened. Thread-safe.
-void attach_process(Node& node, posix::FileDescriptor socket);
+void attach_process(Node& node, posix::FileDescriptor socket,
+                    std::string_view lockspace = kDefaultLockspaceName);
+
+// Returns a handle in a named lockspace, whose locks last as long as `node`. The caller checks the
+// users of its own clients. Where a function of this file needs an opened node, it takes `node`.
+Result<Node> open_server_lockspace(Node& node, LockspaceId lockspace);
+// Rises with each change of the result of get_lockspaces(), which waits for the engine's thread.
+std::uint64_t get_lockspace_revision(Node& node);
+std::optional<LockspaceTable> get_lockspaces(Node& node);  // Nothing once the node has stopped.
+// Those that the engine has recently served. See FairShare.
+LockspaceMask get_active_lockspaces(Node& node);
 
 // Starts Node::leave() without waiting, so that the caller can serve the running transactions. The
 // event `fenced` follows, and the caller then calls Node::leave().

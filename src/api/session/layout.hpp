@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "posix/liveness_word.hpp"
+#include "protocol/validation.hpp"
 #include "session/completion_ring.hpp"
 #include "session/delegation_table.hpp"
 #include "session/spin_policy.hpp"
@@ -29,6 +30,14 @@ inline constexpr std::uint32_t kMinLayoutVersion = 5;
 // descriptors: the NodePage, the Segment and the doorbell.
 inline constexpr std::string_view kAttachRequest = "*1\r\n$6\r\nATTACH\r\n";
 inline constexpr std::string_view kAttachReply = "+OK\r\n";
+// A request for another lockspace is this, and then its name as a bulk string.
+inline constexpr std::string_view kLockspaceAttachPrefix = "*2\r\n$6\r\nATTACH\r\n$";
+inline std::string make_attach_request(std::string_view lockspace) {
+  return fmt::format("{}{}\r\n{}\r\n", kLockspaceAttachPrefix, lockspace.size(), lockspace);
+}
+// These replies refuse it, and continue with a message.
+inline constexpr std::string_view kUnknownLockspaceReply = "-NOLOCKSPACE ";
+inline constexpr std::string_view kPermissionDeniedReply = "-NOPERM ";
 
 // A session reports one in this many of its fast grants, on average.
 inline constexpr std::uint32_t kFastGrantSampleInterval = 512;
@@ -48,25 +57,33 @@ struct StopRecord {
   std::array<char, 1024> reason;
 };
 
-// How many more locks, or transactions, a node's limit permits.
+// How many more locks, or transactions, a lockspace's quota permits.
 struct Capacity {
   // More than one session can submit before it sees a lower `free_count`.
   static constexpr std::uint32_t kMaxFreeCount = 2048;
 
   bool is_low() const { return free_count.load(std::memory_order_relaxed) < kMaxFreeCount; }
-  void set_used_count(std::uint64_t used_count) {
-    const auto count = std::clamp<std::int64_t>(max_count - used_count, 0, kMaxFreeCount);
+  std::uint32_t get_max_count() const { return __atomic_load_n(&max_count, __ATOMIC_RELAXED); }
+  void set_counts(std::uint32_t new_max_count, std::uint64_t used_count) {
+    if (new_max_count != get_max_count()) {
+      __atomic_store_n(&max_count, new_max_count, __ATOMIC_RELAXED);
+    }
+    const auto count = std::clamp<std::int64_t>(new_max_count - used_count, 0, kMaxFreeCount);
     if (count != free_count.load(std::memory_order_relaxed)) {
       free_count = count;
     }
   }
 
-  std::uint32_t max_count;
+  std::uint32_t max_count;  // It changes with the quota.
   std::atomic<std::uint32_t> free_count;
 };
 
-// Only the engine writes it.
+// Only the engine writes it. Each lockspace has one, to which LockspacePages copies each field.
 struct NodePage {
+  std::string_view get_lockspace_name() const {
+    return lockspace_name[0] != '\0' ? lockspace_name.data() : kDefaultLockspaceName;
+  }
+
   std::uint32_t layout_version;  // The oldest that the node serves.
   Incarnation incarnation;
   std::uint32_t max_layout_version;  // 0 on a node of layout 5.
@@ -95,6 +112,11 @@ struct NodePage {
   std::atomic<bool> is_page_memory_full;
   // At least as recent as each grant that a client can see.
   alignas(kCacheLineSize) std::atomic<CommitNumber> commit_number;
+  alignas(kCacheLineSize) std::array<
+      char, kMaxLockspaceNameSize + 1> lockspace_name;  // Empty for the default lockspace.
+  // These two are for the socket server, and only in the page of the default lockspace.
+  std::atomic<std::uint64_t> lockspace_revision;  // Rises with each change of the definitions.
+  std::atomic<LockspaceMask> active_lockspaces;   // See FairShare.
 };
 
 // Block 0 of a Segment.

@@ -34,9 +34,10 @@ std::optional<Mode> parse_mode(std::string_view text) {
 }
 
 std::string_view get_status_code_name(StatusCode code) {
-  constexpr std::array<std::string_view, 11> kNames{
-      "ok",     "conflict",         "timeout",  "cancelled",      "deadlock",   "retryable",
-      "fenced", "invalid_argument", "io_error", "unacknowledged", "unsupported"};
+  constexpr std::array<std::string_view, 12> kNames{
+      "ok",       "conflict",       "timeout",     "cancelled",
+      "deadlock", "retryable",      "fenced",      "invalid_argument",
+      "io_error", "unacknowledged", "unsupported", "permission_denied"};
   return kNames.at(static_cast<std::size_t>(code));
 }
 

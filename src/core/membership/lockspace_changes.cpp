@@ -1,7 +1,6 @@
 #include "membership/lockspace_changes.hpp"
 
 #include "base/status_macros.hpp"
-#include "membership/record_changes.hpp"
 #include "protocol/feature_gate.hpp"
 #include "protocol/validation.hpp"
 
@@ -91,15 +90,6 @@ Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& defini
     table.definitions.push_back(definition);
   }
   INTERLOCK_RETURN_IF_ERROR(validate_lockspaces(table));
-  // Every member installs an epoch before any request of that epoch is granted. So none has a lock
-  // whose lockspace it does not know.
-  if (table.definitions.size() != record.lockspaces.value.definitions.size()) {
-    if (!has_spare_epoch(record)) {
-      return make_argument_error("epoch {} is too close to the limit of {}", record.epoch,
-                                 kMaxEpoch);
-    }
-    ++record.epoch;
-  }
   record.lockspaces.value = std::move(table);
   return {};
 }

@@ -18,8 +18,11 @@ using LockspaceMarkerSeed = std::span<const std::uint8_t, kLockspaceMarkerSize -
 // Returns `invalid_argument`, with the cause, if `table` exceeds a bound or breaks an invariant.
 Status validate_lockspaces(const LockspaceTable& table);
 
-// Adds `definition` in a new epoch, or replaces the one with its name within the epoch. `seed` must
-// be unpredictable, and becomes the marker of an empty table. After an error nothing has changed.
+// Adds `definition`, or replaces the one with its name. `seed` must be unpredictable, and becomes
+// the marker of an empty table. After an error nothing has changed.
+//
+// It starts no epoch. A member announces each record before its next message, so no member receives
+// a name whose lockspace it does not know.
 Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& definition,
                      LockspaceMarkerSeed seed);
 

@@ -25,8 +25,7 @@ class EncodedList {
     if (chunks_.empty() || chunks_.back()->get_size() >= kMinChunkSize) {
       chunks_.push_back(std::make_shared<ByteQueue>());
     }
-    append_value(*chunks_.back(), element);
-    append_value(*chunks_.back(), *encode_range(element.range));
+    append_to_chunk(*chunks_.back(), element);
   }
 
   // A list is transferred as its bytes. Moves the next ones to `output`, and returns their number.
@@ -46,6 +45,22 @@ class EncodedList {
       taken_size_ = 0;
     }
     return size;
+  }
+  // Precedes each take_bytes(). Before that takes an element, update(element) may change it, and
+  // returns whether it stays.
+  void filter_next_chunk(auto&& update) {
+    if (chunks_.empty() || taken_size_ != 0) {
+      return;
+    }
+    auto copy = std::make_shared<ByteQueue>();
+    Element element;
+    for (Decoder decoder(chunks_.front()->get_bytes()); !decoder.is_exhausted();) {
+      read_element(decoder, element);
+      if (update(element)) {
+        append_to_chunk(*copy, element);
+      }
+    }
+    chunks_.front() = std::move(copy);
   }
   bool is_empty() const { return chunks_.empty(); }
 
@@ -88,6 +103,10 @@ class EncodedList {
     encode_value(value, [&chunk](const void* data, std::size_t size) {
       chunk.append({static_cast<const char*>(data), size});
     });
+  }
+  static void append_to_chunk(ByteQueue& chunk, const Element& element) {
+    append_value(chunk, element);
+    append_value(chunk, *encode_range(element.range));
   }
   static void read_element(Decoder& decoder, Element& element) {
     RangeView range;

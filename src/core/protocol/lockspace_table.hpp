@@ -40,6 +40,13 @@ constexpr LockspaceMask get_lockspace_bit(LockspaceId lockspace) {
 // Each value includes the earlier ones.
 enum class DiskAccess : std::uint8_t { none, read_only, read_write };
 
+inline constexpr std::array<std::string_view, 3> kDiskAccessNames{"none", "read_only",
+                                                                  "read_write"};
+
+constexpr std::string_view get_disk_access_name(DiskAccess access) {
+  return kDiskAccessNames[static_cast<std::size_t>(access)];
+}
+
 struct LockspaceDefinition {
   std::string name;
   // Each quota applies to each node. An absent one is that node's configured limit.
@@ -49,6 +56,8 @@ struct LockspaceDefinition {
   std::uint32_t share = kDefaultLockspaceShare;  // Its weight in the division of an engine's time.
   DiskAccess disk_access = DiskAccess::read_write;
   std::optional<std::vector<std::uint32_t>> user_ids;  // Absent if every user may open it.
+  // A node that runs recovery handlers awaits one in this lockspace.
+  bool has_recovery_handler = true;
   UnknownFields unknown_fields;
 
   bool permits_user(std::uint32_t user_id) const {
@@ -123,7 +132,7 @@ struct LockspaceTable {
   bool operator==(const LockspaceTable&) const = default;
 };
 
-// For a name in a peer's message or in the lock log, whose reader may not know the marker yet.
+// For a name in a peer's message or in the lock log, whose reader may not have the table.
 constexpr bool is_valid_qualified_name(std::string_view name) {
   return name.size() <= kMaxNameSize ? !name.empty()
                                      : name.size() <= kMaxQualifiedNameSize &&

@@ -33,6 +33,9 @@ inline constexpr std::size_t kMaxLockspaceNameSize = 32;
 
 inline Status validate_lockspace_name(std::string_view name) {
   constexpr std::string_view kAlphabet = "abcdefghijklmnopqrstuvwxyz0123456789_-";
+  if (name == "0") {
+    return make_argument_error("the lockspace name 0 is reserved, since SELECT 0 selects default");
+  }
   return name.empty() || name.size() > kMaxLockspaceNameSize ||
                  name.find_first_not_of(kAlphabet) != std::string_view::npos
              ? make_argument_error(

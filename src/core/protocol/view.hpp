@@ -49,8 +49,7 @@ struct View {
   std::array<std::uint32_t, kMaxNodeCount> role_epochs{};
   // The random number with which each member joined.
   std::array<std::uint64_t, kMaxNodeCount> join_tokens{};
-  // A new lockspace starts an epoch, but a definition may change within one.
-  LockspaceTable lockspaces;
+  LockspaceTable lockspaces;  // It changes within an epoch.
 
   NodeMask get_serving_nodes() const { return nodes & ~demoted_nodes; }
   NodeMask get_directory_nodes() const { return get_serving_nodes() & ~retiring_nodes; }

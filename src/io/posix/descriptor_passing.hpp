@@ -85,4 +85,12 @@ inline pid_t get_peer_process_id(int socket) {
   return credentials.pid;
 }
 
+// The effective user of that peer when it connected. Returns -1, which is no user, after an error.
+inline uid_t get_peer_user_id(int socket) {
+  ucred credentials{.uid = static_cast<uid_t>(-1)};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.uid;
+}
+
 }  // namespace interlock::posix

@@ -7,10 +7,10 @@ interlock_add_component(server
           command_arguments.cpp command_block.cpp command_table.cpp connection.cpp
           connection_commands.cpp connection_set.cpp disk_commands.cpp info_command.cpp
           interrupted_commands.cpp io_thread_pool.cpp list_formatter.cpp
-          lock_commands.cpp lock_owners.cpp
+          lock_commands.cpp lock_owners.cpp lock_service.cpp
           lock_set.cpp node_joiner.cpp node_server.cpp page_commands.cpp pending_reply.cpp
           prepared_commands.cpp query_commands.cpp
-          repeat_guard.cpp terminated_sockets.cpp transaction_commands.cpp
+          repeat_guard.cpp server_lockspaces.cpp terminated_sockets.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
 interlock_add_test(client_lock_table SOURCES client_lock_table_test.cpp LIBRARIES interlock_server)
 interlock_add_test(interrupted_commands SOURCES interrupted_commands_test.cpp

@@ -3,6 +3,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "protocol/lockspace_access.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 #include "server/connection_set.hpp"
@@ -15,18 +16,33 @@ std::string escape_field(std::string_view bytes) {
   return boost::replace_all_copy(escape_bytes(bytes), " ", "\\x20");
 }
 
-std::string list_clients(ServerState& server) {
+// A caller sees the connections of each lockspace that its user may open.
+void visit_permitted_sessions(ClientSession& caller,
+                              const std::function<void(ClientSession&)>& visit) {
+  ServerState& server = caller.get_server();
+  server.connections->visit_sessions([&](ClientSession& session) {
+    if (authorize_user(server.lockspaces.get_table(), session.get_lockspace().get_name(),
+                       caller.get_lockspace().get_user_id())
+            .is_ok()) {
+      visit(session);
+    }
+  });
+}
+
+std::string list_clients(ClientSession& caller) {
   using namespace std::chrono_literals;
   std::string text;
-  server.connections->visit_sessions([&](ClientSession& session) {
+  visit_permitted_sessions(caller, [&](ClientSession& session) {
     const std::optional<TransactionId> transaction = session.get_transaction_id();
     text += fmt::format(
-        "id={} pid={} name={} age={} idle={} resp={} txn={} label={} locks={} pending={}\n",
+        "id={} pid={} name={} age={} idle={} resp={} txn={} label={} locks={} pending={} "
+        "lockspace={}\n",
         session.get_id(), session.get_process_id(), escape_field(session.get_client_name()),
         session.get_age() / 1s, session.get_idle_time() / 1s,
         session.get_writer().is_resp3() ? 3 : 2,
         transaction ? format_transaction_id(*transaction) : "", escape_field(session.get_label()),
-        session.get_locks().get_size(), session.get_pending_request_count());
+        session.get_locks().get_size(), session.get_pending_request_count(),
+        session.get_lockspace().get_name());
   });
   return text;
 }
@@ -48,7 +64,7 @@ Progress kill_clients(ClientSession& caller, std::string_view filter, std::strin
   ConnectionSet& connections = *caller.get_server().connections;
   const std::string reason = fmt::format("CLIENT KILL from pid {}", caller.get_process_id());
   std::int64_t count = 0;
-  connections.visit_sessions([&](ClientSession& session) {
+  visit_permitted_sessions(caller, [&](ClientSession& session) {
     const std::uint64_t key = selects_process ? session.get_process_id() : session.get_id();
     if (&session != &caller && std::cmp_equal(key, *value)) {
       count += connections.terminate_connection(session.get_id(), reason) ? 1 : 0;
@@ -72,7 +88,7 @@ Progress run_client(ClientSession& session, Arguments arguments) {
     return kill_clients(session, arguments[1], arguments[2]);
   }
   if (is_subcommand("LIST", 0)) {
-    writer.write_string(list_clients(session.get_server()));
+    writer.write_string(list_clients(session));
   } else if (is_subcommand("SETINFO", 2)) {
     writer.write_ok();
   } else if (is_subcommand("CAUSES", 0)) {

@@ -20,8 +20,9 @@ void count_release(const Status& status, PendingReply& reply) {
 
 }  // namespace
 
-ClientSession::ClientSession(ConnectionId id, std::uint32_t process_id, ServerState& server)
-    : id_(id), server_(server), process_id_(process_id), locks_(id) {
+ClientSession::ClientSession(ConnectionId id, std::uint32_t process_id, std::uint32_t user_id,
+                             ServerState& server)
+    : id_(id), server_(server), process_id_(process_id), lockspace_(server, user_id), locks_(id) {
   publish_label();
 }
 

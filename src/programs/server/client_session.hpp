@@ -11,7 +11,7 @@
 #include "server/lock_set.hpp"
 #include "server/pending_reply.hpp"
 #include "server/resp_writer.hpp"
-#include "server/server_state.hpp"
+#include "server/session_lockspace.hpp"
 
 namespace interlock::server {
 
@@ -55,7 +55,8 @@ inline ConnectionId get_event_connection(const Event& event) {
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class ClientSession {
  public:
-  ClientSession(ConnectionId id, std::uint32_t process_id, ServerState& server);
+  ClientSession(ConnectionId id, std::uint32_t process_id, std::uint32_t user_id,
+                ServerState& server);
   ClientSession(const ClientSession&) = delete;
   ClientSession& operator=(const ClientSession&) = delete;
   ~ClientSession();
@@ -65,7 +66,8 @@ class ClientSession {
   void* get_context() const { return make_event_context(id_); }
   ServerState& get_server() { return server_; }
   // Needs an unfenced session on a node that is a member, as do all lock methods below.
-  LockService& get_service() { return *server_.service; }
+  LockService& get_service() { return *server_.service->find_service(lockspace_.get_id()); }
+  SessionLockspace& get_lockspace() { return lockspace_; }
   LockSet& get_locks() { return locks_; }
   SavepointLog& get_savepoints() { return savepoints_; }
   RespWriter& get_writer() { return writer_; }
@@ -116,8 +118,11 @@ class ClientSession {
   bool has_input_ended() const { return has_input_ended_; }
 
   // After ATTACH: the socket passes to the library, which sends the reply.
-  void request_attachment() { has_input_ended_ = is_attaching_ = true; }
-  bool is_attaching() const { return is_attaching_; }
+  void request_attachment(std::string_view lockspace) {
+    has_input_ended_ = true;
+    attached_lockspace_ = lockspace;
+  }
+  const std::optional<std::string>& get_attached_lockspace() const { return attached_lockspace_; }
 
   // Replies.
 
@@ -218,6 +223,8 @@ class ClientSession {
   MonotonicTime idle_observation_time_ = kNever;
   MonotonicTime lease_expiry_;
   MonotonicTime task_start_time_;
+  SessionLockspace lockspace_;
+  std::optional<std::string> attached_lockspace_;
   RespWriter writer_;
   CommandBlock block_;
   std::string client_name_;
@@ -236,7 +243,6 @@ class ClientSession {
   bool pushes_causes_ = false;
   bool has_new_push_ = false;
   bool has_input_ended_ = false;
-  bool is_attaching_ = false;
   bool is_transaction_explicit_ = false;  // A TXN command has used it.
   bool has_unreported_fence_ = false;
   bool is_fenced_ = false;

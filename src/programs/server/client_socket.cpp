@@ -39,6 +39,10 @@ std::uint32_t ClientSocket::get_peer_process_id() const {
   return posix::get_peer_process_id(socket_.get());
 }
 
+std::uint32_t ClientSocket::get_peer_user_id() const {
+  return posix::get_peer_user_id(socket_.get());
+}
+
 // EPOLLOUT is requested only while the socket is full, since it fires on each read by the client.
 void ClientSocket::watch_socket(int operation) {
   epoll_event event{.events = EPOLLET | EPOLLIN | EPOLLRDHUP | (is_writable_ ? 0U : EPOLLOUT),

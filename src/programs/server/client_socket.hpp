@@ -28,6 +28,7 @@ class ClientSocket {
   // It has closed with unread input.
   bool has_peer_reset() const { return has_peer_reset_; }
   std::uint32_t get_peer_process_id() const;
+  std::uint32_t get_peer_user_id() const;
 
   void record_readiness(std::uint32_t epoll_events);
   // Appends the result of one system call to `input`.

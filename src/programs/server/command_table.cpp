@@ -97,11 +97,11 @@ constexpr auto kCommands = std::to_array<Command>({
     {"INFO", " [section]...", 0, kAny, run_info, Requirement::none},
     {"ECHO", " message", 1, 1, run_ping, Requirement::none},
     {"CLIENT", kClientUsage, 1, 3, run_client, Requirement::none},
-    {"SELECT", " 0", 1, 1, run_select, Requirement::none},
+    {"SELECT", " 0|lockspace", 1, 1, run_select, Requirement::none},
     {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
     {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},
     {"CAPABILITIES", "", 0, 0, run_capabilities, Requirement::none},
-    {"ATTACH", "", 0, 0, run_attach},
+    {"ATTACH", " [lockspace]", 0, 1, run_attach},
     {"QUIT", "", 0, 0, run_quit, Requirement::none},
 });
 
@@ -121,6 +121,19 @@ const Command* find_command(std::string_view name) {
     return matches_keyword(name, entry.name);
   });
   return command != kCommands.end() ? command : nullptr;
+}
+
+// A connection whose user has lost the lockspace can still end what it has.
+bool may_run_without_permission(ClientSession& session, const Command& command) {
+  const std::array endings{run_unlock,
+                           run_unlock_all,
+                           run_transaction_end,
+                           run_transaction_rollback,
+                           run_lock_revert,
+                           run_lock_confirm,
+                           run_lease};
+  return (session.get_locks().get_size() != 0 || session.get_transaction_id()) &&
+         std::ranges::find(endings, command.run) != endings.end();
 }
 
 Progress refuse_command(ClientSession& session, StatusCode code,
@@ -178,6 +191,13 @@ Progress run_command(ClientSession& session, Arguments arguments) {
     }
     if (!server.service) {
       return refuse_command(session, StatusCode::retryable, RetryCause::not_member);
+    }
+    // The engine checks the user of ATTACH.
+    if (command->run != run_attach) {
+      if (const Status status = session.get_lockspace().use_lockspace();
+          !status.is_ok() && !may_run_without_permission(session, *command)) [[unlikely]] {
+        return session.reply_with_status(status);
+      }
     }
   }
   return command->run(session, arguments.subspan(1));

@@ -17,7 +17,7 @@ constexpr std::size_t kMinHandOverCommandCount = 3;
 Connection::Connection(ConnectionId id, posix::FileDescriptor socket, int epoll,
                        IoThreadPool& io_threads, ServerState& server)
     : socket_(std::move(socket), epoll, id, io_threads),
-      session_(id, socket_.get_peer_process_id(), server) {}
+      session_(id, socket_.get_peer_process_id(), socket_.get_peer_user_id(), server) {}
 
 bool Connection::should_read() const {
   return socket_.is_readable() && !session_.has_input_ended() &&
@@ -47,7 +47,7 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
   const std::size_t initial_input_size = input_.get_size();
   const std::size_t initial_output_size = output.get_size();
   for (std::size_t count = 0;
-       count < kMaxCommandsPerSlice && initial_input_size - input_.get_size() < kMaxBytesPerSlice &&
+       count < max_command_count_ && initial_input_size - input_.get_size() < kMaxBytesPerSlice &&
        output.get_size() - initial_output_size < kMaxBytesPerSlice;
        ++count) {
     if (input_.is_empty() || session_.has_input_ended()) {
@@ -95,19 +95,21 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
 
 Connection::Pause Connection::run_commands_on_engine_thread() {
   Pause pause = Pause::wrong_thread;
-  run_on_engine_thread(session_.get_service().node, [&](const OperationRunner& run_operations) {
-    pause = run_commands(std::not_fn(is_lock_command), [&] {
-      if (session_.has_pending_reply()) {
-        run_operations();
-        session_.get_server().connections->poll_session_events(session_);
-      }
-    });
-    prefetch_commands();
-  });
+  run_on_engine_thread(session_.get_server().service->node,
+                       [&](const OperationRunner& run_operations) {
+                         pause = run_commands(std::not_fn(is_lock_command), [&] {
+                           if (session_.has_pending_reply()) {
+                             run_operations();
+                             session_.get_server().connections->poll_session_events(session_);
+                           }
+                         });
+                         prefetch_commands();
+                       });
   return pause == Pause::wrong_thread ? Pause::slice_used : pause;
 }
 
-void Connection::run_time_slice(bool may_use_engine_thread) {
+void Connection::run_time_slice(bool may_use_engine_thread, std::size_t max_command_count) {
+  max_command_count_ = max_command_count;
   session_.run_task_slice();
   if (!socket_.is_open()) {
     return;
@@ -121,15 +123,15 @@ void Connection::run_time_slice(bool may_use_engine_thread) {
       [&](Arguments arguments) {
         return may_use_engine_thread &&
                input_.get_size() >= kMinHandOverCommandCount * server.parser.get_command_size() &&
-               !session_.is_fenced() && server.service && is_lock_command(arguments) &&
-               server.connections->record_pipeline(session_.get_id());
+               !session_.is_fenced() && server.service && !session_.get_lockspace().needs_check() &&
+               is_lock_command(arguments) && server.connections->record_pipeline(session_.get_id());
       },
       [] {});
   if (pause_ == Pause::wrong_thread) {
     pause_ = run_commands_on_engine_thread();
   }
-  if (session_.is_attaching()) {
-    attach_process(session_.get_service().node, release_socket());
+  if (const std::optional<std::string>& lockspace = session_.get_attached_lockspace()) {
+    attach_process(server.service->node, release_socket(), *lockspace);
     session_.close();
     return;
   }
@@ -151,12 +153,13 @@ void Connection::consume_command(std::size_t size) {
 // A queued request may wait for any length of time, so nothing is prefetched behind it.
 void Connection::prefetch_commands() {
   if (!session_.has_pending_reply() || session_.is_waiting_in_queue() ||
-      socket_.has_peer_closed()) {
+      socket_.has_peer_closed() || session_.get_lockspace().needs_check()) {
     return;
   }
   InputCursor& cursor = prefetch_cursor_;
   RespParser& parser = session_.get_server().parser;
-  while (cursor.command_count < kMaxPrefetchedCommandCount && cursor.size < kMaxBytesPerSlice &&
+  while (cursor.command_count < std::min(kMaxPrefetchedCommandCount, max_command_count_) &&
+         cursor.size < kMaxBytesPerSlice &&
          parser.parse_command(input_.get_bytes().substr(cursor.size)) == ParseResult::complete) {
     const Arguments arguments = parser.get_arguments();
     if (!arguments.empty()) {

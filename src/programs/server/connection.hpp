@@ -29,9 +29,9 @@ class Connection {
   }
   // Makes one system call, if input is due.
   void read_input();
-  // Runs up to kMaxCommandsPerSlice commands. With `may_use_engine_thread`, a pipeline of lock
+  // Runs up to `max_command_count` commands. With `may_use_engine_thread`, a pipeline of lock
   // commands runs there, instead of crossing to that thread and back for each command.
-  void run_time_slice(bool may_use_engine_thread);
+  void run_time_slice(bool may_use_engine_thread, std::size_t max_command_count);
   // Whether the output can wait to share a system call with the replies that will follow soon.
   bool can_defer_output();
   bool should_write();
@@ -93,6 +93,7 @@ class Connection {
   ClientSession session_;
   ByteQueue input_;
   InputCursor prefetch_cursor_;
+  std::size_t max_command_count_ = 0;  // Of the current time slice.
   RepeatGuard repeat_guard_;
   Pause pause_ = Pause::input_needed;
 };

@@ -1,6 +1,7 @@
 // The commands that clients and tools send to set up a connection.
 #include <fmt/core.h>
 
+#include "base/retry_cause.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 
@@ -64,7 +65,22 @@ Progress run_hello(ClientSession& session, Arguments arguments) {
 }
 
 Progress run_select(ClientSession& session, Arguments arguments) {
-  return session.reply_with_status(parse_integer("the database", arguments[0], 0).get_status());
+  const ServerState& server = session.get_server();
+  SessionLockspace& lockspace = session.get_lockspace();
+  const std::string_view name = arguments[0] == "0" ? kDefaultLockspaceName : arguments[0];
+  if (!server.service && name == lockspace.get_name()) {
+    return session.reply_with_status({});
+  }
+  if (!server.service) {
+    return server.is_membership_unconfirmed
+               ? Progress::blocked
+               : session.reply_with_status(make_retryable_error(RetryCause::not_member));
+  }
+  const Status status = lockspace.select_lockspace(name);
+  // A Redis client may have sent the number of a database.
+  return status.get_code() == StatusCode::invalid_argument
+             ? session.reply_with_error("the database is 0 or a lockspace: " + status.get_message())
+             : session.reply_with_status(status);
 }
 
 // redis-benchmark asks for the two persistence settings, and warns if it gets no value.
@@ -89,11 +105,11 @@ Progress run_command_documentation(ClientSession& session, Arguments /*arguments
   return Progress::done;
 }
 
-Progress run_attach(ClientSession& session, Arguments /*arguments*/) {
+Progress run_attach(ClientSession& session, Arguments arguments) {
   if (session.get_locks().get_size() != 0 || !session.get_writer().get_buffer().is_empty()) {
     return session.reply_with_error("ATTACH needs a new connection; Node::attach sends it");
   }
-  session.request_attachment();
+  session.request_attachment(arguments.empty() ? kDefaultLockspaceName : arguments[0]);
   return Progress::done;
 }
 

@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
+#include "runtime/server_hooks.hpp"
 #include "runtime/socket_listener.hpp"
 
 namespace interlock::server {
@@ -67,7 +68,8 @@ void ConnectionSet::schedule_connection(Connection& connection) {
       connection.rank = {};
     }
     connection.rank.record_request(server_.now, 1);
-    runnable_.emplace(connection.rank.get_time(), ++scheduled_count_, &connection);
+    runnable_.add_connection(connection, connection.get_session().get_lockspace().get_id(),
+                             connection.rank.get_time());
   }
 }
 
@@ -95,7 +97,7 @@ void ConnectionSet::dispatch_events(std::span<const Event> events) {
 }
 
 void ConnectionSet::poll_session_events(ClientSession& session) {
-  const std::size_t count = server_.service->queue.poll(polled_events_, Duration::zero());
+  const std::size_t count = session.get_service().queue.poll(polled_events_, Duration::zero());
   for (const Event& event : std::span(polled_events_).first(count)) {
     if (get_event_connection(event) == session.get_id()) {
       session.handle_event(event);
@@ -185,30 +187,54 @@ void ConnectionSet::run_round() {
   if (server_.now >= flush_deadline_) {
     schedule_deferred_output();
   }
-  deliver_list_reply();
+  if (server_.service && !has_fence_event_) {
+    server_.service->visit_services([this](LockService& service) { deliver_list_reply(service); });
+  }
+  if (fair_share_.is_enabled()) {
+    fair_share_.begin_round(server_.now,
+                            server_.service ? get_active_lockspaces(server_.service->node) : 0);
+  }
   end_completed_writes();
   boost::container::static_vector<Connection*, kMaxConnectionsPerRound> round;
-  for (; !runnable_.empty() && round.size() + writing_.size() < kMaxConnectionsPerRound;
-       runnable_.pop()) {
-    round.push_back(std::get<Connection*>(runnable_.top()));
-  }
+  runnable_.take_connections(
+      kMaxConnectionsPerRound - std::min(writing_.size(), kMaxConnectionsPerRound), round);
   for (Connection* const connection : round) {
-    connection->read_input();
-    connection->run_time_slice(round.size() <= kMaxHandOverRoundSize);
-    dispatch_events(std::exchange(postponed_events_, {}));
-    write_or_defer_output(*connection);
-    finish_time_slice(*connection);
+    run_time_slice(*connection, round.size() <= kMaxHandOverRoundSize);
   }
   has_queued_writes_ =
-      !writing_.empty() && io_threads_.dispatch_jobs(runnable_.empty() || round.empty());
+      !writing_.empty() &&
+      io_threads_.dispatch_jobs(get_next_round_time() > server_.now || round.empty());
   end_completed_writes();
 }
 
-void ConnectionSet::deliver_list_reply() {
-  if (!server_.service || has_fence_event_) {
-    return;
+void ConnectionSet::run_time_slice(Connection& connection, bool may_use_engine_thread) {
+  const LockspaceId lockspace = connection.get_session().get_lockspace().get_id();
+  const bool is_shared = fair_share_.is_enabled();
+  const MonotonicTime start_time = is_shared ? std::chrono::steady_clock::now() : server_.now;
+  connection.read_input();
+  connection.run_time_slice(may_use_engine_thread,
+                            fair_share_.get_turn(lockspace) == FairShare::Turn::full
+                                ? kMaxCommandsPerSlice
+                                : kMaxCommandsPerReducedSlice);
+  dispatch_events(std::exchange(postponed_events_, {}));
+  write_or_defer_output(connection);
+  finish_time_slice(connection);
+  if (is_shared) {
+    fair_share_.charge_time(lockspace, std::chrono::steady_clock::now() - start_time);
   }
-  while (std::optional<ListFormatter::Reply> reply = server_.service->lists.take_reply()) {
+}
+
+bool ConnectionSet::has_deferred_output() const {
+  bool has_list = false;
+  if (server_.service) {
+    server_.service->visit_services(
+        [&](LockService& service) { has_list |= service.lists.has_pending_reply(); });
+  }
+  return has_list || !deferred_.empty() || !writing_.empty() || !unconfirmed_.empty();
+}
+
+void ConnectionSet::deliver_list_reply(LockService& service) {
+  while (std::optional<ListFormatter::Reply> reply = service.lists.take_reply()) {
     if (Connection* connection = find_connection(reply->connection)) {
       connection->get_session().write_list_reply(std::move(reply->bytes));
       return schedule_connection(*connection);

@@ -6,13 +6,13 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <queue>
 #include <span>
 #include <vector>
 
 #include "admin/rate_limited_log.hpp"
 #include "server/connection.hpp"
 #include "server/io_thread_pool.hpp"
+#include "server/runnable_connections.hpp"
 #include "server/terminated_sockets.hpp"
 
 namespace interlock::server {
@@ -55,16 +55,18 @@ class ConnectionSet {
   // that is due.
   void run_round();
   // Whether the next round is due at once, or within kMaxOutputDelay.
-  bool has_immediate_work() const { return !runnable_.empty() || has_queued_writes_; }
-  bool has_deferred_output() const {
-    return !deferred_.empty() || !writing_.empty() || !unconfirmed_.empty() ||
-           (server_.service && server_.service->lists.has_pending_reply());
+  bool has_immediate_work() const {
+    return get_next_round_time() <= server_.now || has_queued_writes_;
   }
+  bool has_deferred_output() const;
+  // When a connection can run without a further event.
+  MonotonicTime get_next_round_time() const { return runnable_.get_next_time(); }
 
  private:
   Connection* find_connection(ConnectionId id);
   void schedule_connection(Connection& connection);
-  void deliver_list_reply();
+  void run_time_slice(Connection& connection, bool may_use_engine_thread);
+  void deliver_list_reply(LockService& service);
   void end_completed_writes();
   void schedule_deferred_output();
   void write_or_defer_output(Connection& connection);
@@ -76,11 +78,8 @@ class ConnectionSet {
   admin::RateLimitedLog termination_log_{*server_.logger};
   IoThreadPool io_threads_;  // Outlives the connections.
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;
-  using RunnableConnection = std::tuple<MonotonicTime, std::uint64_t, Connection*>;
-  // By rank, and then in FIFO order.
-  std::priority_queue<RunnableConnection, std::vector<RunnableConnection>, std::greater<>>
-      runnable_;
-  std::uint64_t scheduled_count_ = 0;
+  FairShare& fair_share_ = server_.lockspaces.get_fair_share();
+  RunnableConnections runnable_{fair_share_};
   ConnectionId pipeline_connection_ = 0;  // Of the latest record_pipeline().
   MonotonicTime pipeline_time_;
   MonotonicTime other_pipeline_time_;  // Of the latest one for any other connection.

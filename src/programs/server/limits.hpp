@@ -22,6 +22,9 @@ inline constexpr std::size_t kMaxUnsentOutputSize = std::size_t{16} << 20;
 inline constexpr std::size_t kMaxCommandsPerSlice = 256;
 inline constexpr std::size_t kMaxBytesPerSlice = std::size_t{128} << 10;  // Of input, or of output.
 inline constexpr std::size_t kMaxLocksPerSlice = 512;
+// While several lockspaces are in use, these replace the sizes of a slice and of a round.
+inline constexpr std::size_t kMaxCommandsPerReducedSlice = 16;
+inline constexpr std::size_t kMaxConnectionsPerReducedTurn = 4;
 inline constexpr std::size_t kMaxAttachmentsPerSlice = 32;
 // With this many unacknowledged releases, UNLOCKALL or a close starts no further slice.
 inline constexpr std::size_t kMaxUnacknowledgedReleaseCount = 2048;

@@ -14,15 +14,8 @@ constexpr auto kRetryDelay = std::chrono::milliseconds(100);
 constexpr auto kImageRefusalRetryDelay = std::chrono::milliseconds(1000);
 
 JoinResult open_service(const JoinOptions& options, const std::stop_token& stop_token) {
-  Result<Node> node = open_server_node(options.config_file, options.node_id,
-                                       {.stop_token = stop_token}, options.registry);
-  Result<CompletionQueue> queue = node.is_ok() ? node->create_queue() : node.get_status();
-  if (!queue.is_ok()) {
-    return queue.get_status();
-  }
-  disable_write_ordering(*queue);
-  defer_exchange_confirmation(*queue);
-  return std::make_unique<LockService>(std::move(*node), std::move(*queue));
+  return LockService::open(open_server_node(options.config_file, options.node_id,
+                                            {.stop_token = stop_token}, options.registry));
 }
 
 bool should_retry(const Status& status, const std::filesystem::path& config_file, bool is_rejoin) {

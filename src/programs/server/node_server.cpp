@@ -30,7 +30,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Every other epoll tag is a ConnectionId.
+// Every other epoll tag is kLockspaceQueueTag or a ConnectionId.
 constexpr std::uint64_t kListenerTag = UINT64_MAX;
 constexpr std::uint64_t kStopTag = UINT64_MAX - 1;
 constexpr std::uint64_t kTerminationTag = UINT64_MAX - 2;
@@ -71,6 +71,7 @@ class NodeServer {
         state_{.node_id = options.node_id,
                .has_fence_agent = options.has_fence_agent,
                .logger = &log_.get_logger(),
+               .lockspaces = ServerLockspaces(epoll_.get()),
                .start_time = std::chrono::steady_clock::now(),
                .max_connection_count =
                    posix::get_client_descriptor_limit(posix::raise_descriptor_limit())},
@@ -119,10 +120,10 @@ class NodeServer {
     if (connections_.has_immediate_work() || can_accept() || unmapper_.has_blocks()) {
       return Duration::zero();
     }
-    if (connections_.has_deferred_output()) {
-      return ConnectionSet::kMaxOutputDelay;
-    }
-    return state_.is_lease_valid ? kIdleInterval : kUnconfirmedInterval;
+    const Duration timeout = connections_.has_deferred_output() ? ConnectionSet::kMaxOutputDelay
+                             : state_.is_lease_valid            ? kIdleInterval
+                                                                : kUnconfirmedInterval;
+    return std::min(timeout, connections_.get_next_round_time() - now_);
   }
 
   void wait_for_work() {
@@ -138,6 +139,11 @@ class NodeServer {
       next_socket_poll_time_ = now_ + kBusySocketInterval;
     }
     connections_.dispatch_events(std::span(events_).first(event_count));
+    for (LockService* const service : state_.service->open_services) {
+      connections_.dispatch_events(
+          std::span(events_).first(service->queue.poll(events_, Duration::zero())));
+    }
+    state_.lockspaces.update_table(*state_.service);
     check_fence();
   }
 
@@ -157,7 +163,7 @@ class NodeServer {
         }
       } else if (event.data.u64 == kListenerTag) {
         next_accept_time_ = MonotonicTime::min();
-      } else {
+      } else if (event.data.u64 != kLockspaceQueueTag) {
         connections_.record_readiness(event.data.u64, event.events);
       }
     }
@@ -191,7 +197,8 @@ class NodeServer {
     if (state_.service && now_ >= next_trim_time_) {
       next_trim_time_ = now_ + kTrimInterval;
       TrimBudget budget;
-      state_.service->locks.trim_memory(budget);
+      state_.service->visit_services(
+          [&](LockService& service) { service.locks.trim_memory(budget); });
     }
   }
 
@@ -218,6 +225,7 @@ class NodeServer {
                  : service.get_status();
     }
     state_.service = std::move(*service);
+    state_.lockspaces.reset_table(*state_.service);
     options_.observe_node(&state_.service->node);
     confirmation_deadline_ = now_ + kLapsedLeaseDelay;
     connections_.schedule_all();

@@ -31,6 +31,8 @@ std::string_view get_error_text(StatusCode code) {
     case StatusCode::unsupported:
       return "UNSUPPORTED the cluster's active version is too low; run `interlock upgrade "
              "finalize`";
+    case StatusCode::permission_denied:
+      return "NOPERM the lockspace does not permit this user or this disk operation";
     case StatusCode::ok:
     case StatusCode::invalid_argument:
       break;

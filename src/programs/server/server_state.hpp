@@ -11,25 +11,11 @@
 
 #include "admin/connection_registry.hpp"
 #include "base/time.hpp"
-#include "server/client_lock_table.hpp"
 #include "server/interrupted_commands.hpp"
-#include "server/list_formatter.hpp"
 #include "server/resp_parser.hpp"
+#include "server/server_lockspaces.hpp"
 
 namespace interlock::server {
-
-// One incarnation of the node, and everything that its events can refer to.
-struct LockService {
-  LockService(Node opened_node, CompletionQueue node_queue)
-      : node(std::move(opened_node)), queue(std::move(node_queue)) {}
-
-  // The buffers of disk operations that a fence left unfinished. They must outlive `queue`.
-  std::vector<std::vector<char>> abandoned_buffers;
-  ClientLockTable locks;
-  Node node;
-  CompletionQueue queue;
-  ListFormatter lists{queue};
-};
 
 class ConnectionSet;
 
@@ -40,7 +26,8 @@ struct ServerState {
   std::shared_ptr<admin::ConnectionRegistry> registry =
       std::make_shared<admin::ConnectionRegistry>();
   ConnectionSet* connections = nullptr;
-  std::unique_ptr<LockService> service;  // Null while the node rejoins.
+  std::unique_ptr<LockService> service;  // Of the default lockspace. Null while the node rejoins.
+  ServerLockspaces lockspaces;
   RespParser parser;
   InterruptedCommands interrupted_commands;
 

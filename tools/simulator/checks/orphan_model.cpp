@@ -1,13 +1,15 @@
 #include "simulator/checks/orphan_model.hpp"
 
 #include "base/text.hpp"
+#include "simulator/checks/lockspace_names.hpp"
 
 namespace interlock::simulator {
 namespace {
 
 bool is_selected(const OrphanQuery& query, const PersistentHold& hold) {
   const std::string& name = hold.lock->resource->name;
-  return (query.is_prefix || query.name.empty() ? name.starts_with(query.name)
+  return get_model_lockspace(name) == get_model_lockspace(query.name) &&
+         (query.is_prefix || query.name.empty() ? name.starts_with(query.name)
                                                 : name == query.name) &&
          (!query.transaction || hold.transactions.contains(*query.transaction));
 }

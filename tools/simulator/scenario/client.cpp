@@ -38,7 +38,8 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
       record(result);
     } else if (status.get_code() == StatusCode::retryable &&
                (operation_name == "begin_transaction" || operation_name == "request_lock" ||
-                operation_name == "request_at_least" || operation_name == "adopt_lock")) {
+                operation_name == "request_at_least" || operation_name == "adopt_lock" ||
+                (operation_name == "convert_up" && !get_lockspaces(get_node(member)).is_empty()))) {
       cluster_.increment_counter("outcome", "refused_at_limit");
     } else if (status.get_code() == StatusCode::unsupported &&
                cluster_.get_engine(get_node(member)).get_membership().get_view().protocol_version <
@@ -52,12 +53,24 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
   });
 }
 
+auto Client::run_quota_check(NodeId node, std::string_view name, bool is_adoption, auto&& request) {
+  if (is_adoption) {
+    return request();
+  }
+  const QuotaCheck check(cluster_, node, name, locks_);
+  auto result = request();
+  check.check_result(result.get_status());
+  return result;
+}
+
 ClientTransaction* Client::begin_transaction(NodeId node, const ClientTransaction* joined) {
   ClientTransaction& transaction = transactions_.emplace_back();
   transaction.owner = cluster_.get_member(node);
   const TransactionRequest request{
       .joined_id = joined ? std::optional(joined->started.id) : std::nullopt,
-      .notice_target = {&transaction, kTransactionQueue}};
+      .notice_target = {&transaction, kTransactionQueue},
+      .lockspace = static_cast<LockspaceId>(transactions_.size() %
+                                            get_lockspaces(node).get_lockspace_count())};
   call_engine(
       transaction.owner, "begin_transaction",
       [&](Engine& engine) { return engine.begin_transaction(request); },
@@ -213,7 +226,13 @@ ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, st
   ClientLock* lock = nullptr;
   call_engine(
       owner, is_adoption ? "adopt_lock" : "request_lock",
-      [&](Engine& engine) { return engine.request_lock(request); },
+      [&](Engine& engine) {
+        const std::string engine_name = make_engine_name(engine.get_lockspaces(), name);
+        LockRequest engine_request = request;
+        engine_request.name = engine_name;
+        return run_quota_check(node, name, is_adoption || options.adopt_orphan,
+                               [&] { return engine.request_lock(engine_request); });
+      },
       [&](const Result<LockId>& id) { lock = &add_lock(owner, *id, transaction, request); });
   return lock;
 }
@@ -259,7 +278,12 @@ void Client::request_at_least(ClientTransaction& transaction, std::string_view n
       });
   call_engine(
       transaction.owner, "request_at_least",
-      [&](Engine& engine) { return engine.request_at_least(request); },
+      [&](Engine& engine) {
+        const std::string engine_name = make_engine_name(engine.get_lockspaces(), name);
+        LockRequest engine_request = request;
+        engine_request.name = engine_name;
+        return engine.request_at_least(engine_request);
+      },
       [&](const Result<HoldResult>& result) {
         if (!result->prior_mode && !has_lock) {
           add_lock(transaction.owner, result->lock, &transaction, request);
@@ -319,7 +343,10 @@ void Client::release_lock(ClientLock& lock, const ReleaseOptions& options) {
 // The checkers reject any effect of a prefetch, until `member` is fenced.
 void Client::prefetch_lock(MemberId member, std::string_view name, Mode mode) {
   call_engine(
-      member, "prefetch_lock", [&](Engine& engine) { return engine.prefetch_lock(name, mode); },
+      member, "prefetch_lock",
+      [&](Engine& engine) {
+        return engine.prefetch_lock(make_engine_name(engine.get_lockspaces(), name), mode);
+      },
       [&](const Status&) { history_.record_prefetch(member, name); });
 }
 
@@ -419,7 +446,8 @@ const std::optional<ResourceLocation>& Client::locate(NodeId node, std::string_v
   call_engine(
       query.owner, "locate",
       [&](Engine& engine) {
-        return engine.locate(name, {&query, kQueryQueue});
+        return engine.locate(make_engine_name(engine.get_lockspaces(), name),
+                             {&query, kQueryQueue});
       },
       [](const Status&) {});
   return query.location;
@@ -429,8 +457,11 @@ std::shared_ptr<std::deque<RetainedLock>> Client::list_retained_locks(NodeId nod
   ClientQuery& query = queries_.emplace_back(ClientQuery{.owner = cluster_.get_member(node)});
   auto locks = std::make_shared<std::deque<RetainedLock>>();
   const auto result = std::make_shared<EncodedList<RetainedLock>>();
-  query.handle_answer = [locks, result](StatusCode /*status*/) {
-    std::ranges::move(result->decode_elements(), std::back_inserter(*locks));
+  query.handle_answer = [this, node, locks, result](StatusCode /*status*/) {
+    for (RetainedLock& lock : result->decode_elements()) {
+      lock.name = make_model_name(get_lockspaces(node), lock.name);
+      locks->push_back(std::move(lock));
+    }
   };
   call_engine(
       query.owner, "list_retained_locks",
@@ -471,14 +502,21 @@ std::shared_ptr<std::vector<LockDetails>> Client::query_locks(NodeId node,
     };
   }
   const auto result = std::make_shared<EncodedList<LockDetails>>();
-  query.handle_answer = [locks, result, record_answer = query.handle_answer](StatusCode status) {
+  query.handle_answer = [this, node, locks, result,
+                         record_answer = query.handle_answer](StatusCode status) {
     *locks = decode_query_result(std::exchange(*result, {}));
+    for (LockDetails& lock : *locks) {
+      lock.name = make_model_name(get_lockspaces(node), lock.name);
+    }
     record_answer(status);
   };
   call_engine(
       query.owner, is_purge ? "purge_orphans" : "query_locks",
       [&](Engine& engine) {
-        return engine.query_locks(lock_query, result, {&query, kQueryQueue});
+        const std::string engine_name = make_engine_name(engine.get_lockspaces(), name);
+        LockQuery engine_query = lock_query;
+        engine_query.filter.name = engine_name;
+        return engine.query_locks(engine_query, result, {&query, kQueryQueue});
       },
       [](const Status&) {});
   return locks;
@@ -510,7 +548,8 @@ const std::optional<StatusCode>& Client::release_retained_lock(NodeId node, Memb
   call_engine(
       query.owner, "release_retained_lock",
       [&](Engine& engine) {
-        return engine.release_retained_lock(owner, name, {&query, kQueryQueue});
+        return engine.release_retained_lock(owner, make_engine_name(engine.get_lockspaces(), name),
+                                            {&query, kQueryQueue});
       },
       [](const Status&) {});
   return query.outcome;

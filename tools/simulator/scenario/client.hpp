@@ -5,18 +5,27 @@
 #include <deque>
 
 #include "simulator/scenario/event_recorder.hpp"
+#include "simulator/scenario/lockspace_client.hpp"
 
 namespace interlock::simulator {
 
 // The node of an operation must be an active member. A method that returns a pointer returns null
 // if the engine is at a limit or cannot lock ranges yet. The objects live as long as the client.
-// Not thread-safe.
+// Names have the form of lockspace_names.hpp. Not thread-safe.
 class Client : private ClusterObserver {
  public:
   explicit Client(CheckedCluster& cluster);
 
   // Whether `member` runs, is not paused, and has not begun to leave.
   bool can_call(MemberId member) const;
+
+  // Each name of an operation must satisfy this.
+  bool can_use_name(NodeId node, std::string_view name) const {
+    return simulator::can_use_name(get_lockspaces(node), name);
+  }
+  const LockspaceTable& get_lockspaces(NodeId node) const {
+    return cluster_.get_engine(node).get_lockspaces();
+  }
 
   // With `joined`, the result is another part of that transaction.
   ClientTransaction* begin_transaction(NodeId node, const ClientTransaction* joined = nullptr);
@@ -94,6 +103,8 @@ class Client : private ClusterObserver {
                                        Mode mode, const RequestOptions& options);
   ClientLock& add_lock(MemberId owner, LockId id, ClientTransaction* transaction,
                        const LockRequest& request);
+  // Runs request(), unless it is an adoption, under a QuotaCheck.
+  auto run_quota_check(NodeId node, std::string_view name, bool is_adoption, auto&& request);
   void record_detachment(ClientLock& lock);
   EventTarget make_release_target(MemberId owner, const ReleaseOptions& options,
                                   const std::vector<ClientLock*>& locks);

@@ -151,8 +151,7 @@ void FaultInjector::confirm_host_fence(NodeId node) {
   });
 }
 
-void FaultInjector::change_record(std::string_view name, NodeId node,
-                                  bool (*change)(MembershipRecord&, NodeId, WallTime)) {
+void FaultInjector::change_record(std::string_view name, NodeId node, const RecordChange& change) {
   const MemoryControlDisk& storage = cluster_.get_disk().get_storage();
   MembershipRecord record = decode_record(storage.get_record_bytes());
   if (change(record, node, WallTime(1'000'000s + cluster_.get_scheduler().get_time()))) {

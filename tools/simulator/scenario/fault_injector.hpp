@@ -49,10 +49,12 @@ class FaultInjector {
                     std::function<void()> undo = {});
   NodeMask get_all_nodes() const { return get_node_bit(cluster_.get_node_count()) - 1; }
 
+  // An operator's change. It is stored if `change` returns true, unless it loses a race.
+  using RecordChange = std::function<bool(MembershipRecord&, NodeId, WallTime)>;
+  void change_record(std::string_view name, NodeId node, const RecordChange& change);
+
  private:
   void leave_after_handover(MemberId member, int remaining_poll_count);
-  void change_record(std::string_view name, NodeId node,
-                     bool (*change)(MembershipRecord&, NodeId, WallTime));
 
   CheckedCluster& cluster_;
   Random& random_;

@@ -26,12 +26,18 @@ void OrphanResolver::schedule_step() {
 }
 
 void OrphanResolver::run_step() {
-  std::vector<LockDetails> orphans;
+  std::map<std::uint32_t, std::vector<LockDetails>> latest_listings;  // By lockspace.
   std::erase_if(listings_, [&](const auto& listing) {
-    orphans = listing->empty() ? orphans : *listing;
+    if (!listing->empty()) {
+      latest_listings[get_model_lockspace(listing->front().name)] = *listing;
+    }
     return !listing->empty();
   });
-  orphans.resize(std::min(orphans.size(), kMaxResolvedCountPerStep));
+  std::vector<LockDetails> orphans;
+  for (const auto& [lockspace, listing] : latest_listings) {
+    std::copy_n(listing.begin(), std::min(listing.size(), kMaxResolvedCountPerStep),
+                std::back_inserter(orphans));
+  }
   for (const LockDetails& orphan : orphans) {
     for (int count = random_.draw_choice({1, 1, 2, 4}); count != 0; --count) {
       cluster_.get_scheduler().schedule_after(random_.draw_duration({}, max_adoption_time_),
@@ -40,12 +46,18 @@ void OrphanResolver::run_step() {
   }
   if (const std::optional<NodeId> node = draw_active_node()) {
     listings_.push_back(client_.query_locks(*node, LockQueryType::list_orphans));
+    for (std::size_t lockspace = 1; lockspace < client_.get_lockspaces(*node).get_lockspace_count();
+         ++lockspace) {
+      listings_.push_back(client_.query_locks(
+          *node,
+          {LockQueryType::list_orphans, {.name = make_model_tag(lockspace), .is_prefix = true}}));
+    }
   }
 }
 
 void OrphanResolver::resolve_orphan(const LockDetails& orphan) {
   const std::optional<NodeId> node = draw_active_node();
-  if (!node) {
+  if (!node || !client_.can_use_name(*node, orphan.name)) {
     return;
   }
   const std::uint32_t kind = random_.draw_index(10);
@@ -82,11 +94,15 @@ void OrphanResolver::adopt_orphan(NodeId node, const LockDetails& orphan) {
 }
 
 OrphanFilter OrphanResolver::draw_filter(const LockDetails& orphan) {
+  const std::size_t tag_size = get_model_lockspace(orphan.name) != 0 ? kModelTagSize : 0;
+  const std::string_view name = orphan.name;
   return random_.draw_choice<OrphanFilter>(
       {{.name = orphan.name},
-       {.transaction = orphan.transaction},
+       {.name = name.substr(0, tag_size),
+        .transaction = orphan.transaction,
+        .is_prefix = tag_size != 0},
        {.name = orphan.name, .transaction = orphan.transaction},
-       {.name = std::string_view(orphan.name).substr(0, 2), .is_prefix = true}});
+       {.name = name.substr(0, tag_size + 2), .is_prefix = true}});
 }
 
 // Returns nothing while no orphan can exist, so that the run can end.

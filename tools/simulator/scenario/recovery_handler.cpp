@@ -130,7 +130,8 @@ void RecoveryHandler::adopt_locks(Recovery& recovery) {
   for (const Resource& resource : cluster_.get_history().get_model().resources) {
     for (const Lock* lock : std::vector(resource.locks)) {
       if (lock->owner->id != recovery.recovered_member || lock->owner->is_recovered ||
-          !lock->held_mode || !random_.draw_chance(50)) {
+          !lock->held_mode || !client_.can_use_name(get_node(recovery.handler), resource.name) ||
+          !random_.draw_chance(50)) {
         continue;
       }
       if (ClientLock* adopted =

@@ -348,9 +348,9 @@ void Workload::scan_names(ClientTransaction& part) {
   for (std::size_t index = random_.draw_index(profile_.names.size());
        index < profile_.names.size() && can_add_request() && part.locks.size() < kMaxLocksPerPart;
        ++index) {
-    client_.prefetch_lock(part.owner, profile_.names[(index + 1) % profile_.names.size()].name,
-                          mode);
-    client_.request_lock(get_node(part.owner), &part, profile_.names[index].name, mode,
+    const NodeId node = get_node(part.owner);
+    client_.prefetch_lock(part.owner, get_usable_name(node, index + 1).name, mode);
+    client_.request_lock(node, &part, get_usable_name(node, index).name, mode,
                          draw_request_options());
   }
 }
@@ -417,7 +417,13 @@ const NameProfile& Workload::draw_name(NodeId node) {
   if (random_.draw_chance(profile_.affinity_percent)) {
     index = index / node_count * node_count + (node + affinity_shift_) % node_count;
   }
-  return profile_.names[index % profile_.names.size()];
+  return get_usable_name(node, index);
+}
+
+// The first name is in the default lockspace.
+const NameProfile& Workload::get_usable_name(NodeId node, std::size_t index) const {
+  const NameProfile& name = profile_.names[index % profile_.names.size()];
+  return client_.can_use_name(node, name.name) ? name : profile_.names.front();
 }
 
 const NameProfile& Workload::get_name_profile(const ClientLock& lock) const {

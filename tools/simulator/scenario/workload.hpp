@@ -51,6 +51,7 @@ class Workload : private ClusterObserver {
   void remove_ended_objects();
 
   const NameProfile& draw_name(NodeId node);
+  const NameProfile& get_usable_name(NodeId node, std::size_t index) const;
   const NameProfile& get_name_profile(const ClientLock& lock) const;
   Mode draw_mode(const NameProfile& name);
   RequestOptions draw_request_options();

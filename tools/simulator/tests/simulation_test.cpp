@@ -94,6 +94,12 @@ const RequiredCoverage kRequiredHandoverCoverage{
     {"fault", {"drain", "interrupted_handover", "join", "leave_handover", "promotion"}},
 };
 
+const RequiredCoverage kRequiredLockspaceCoverage{
+    {"fault", {"crash", "finalization", "lockspace_change", "partition", "pause"}},
+    {"operation", {"adopt_lock", "adopt_orphan", "purge_orphans", "release_retained_lock"}},
+    {"outcome", {"deadlock", "refused_at_quota"}},
+};
+
 void verify_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
                   const RequiredCoverage& required_coverage) {
   BatchResult result =
@@ -125,6 +131,10 @@ TEST(SimulationTest, KeepsEveryPromiseOnVoterSeeds) {
 
 TEST(SimulationTest, KeepsEveryPromiseOnHandoverSeeds) {
   verify_seeds(kFirstHandoverSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 5, kRequiredHandoverCoverage);
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnLockspaceSeeds) {
+  verify_seeds(kFirstLockspaceSeed, 300, kRequiredLockspaceCoverage);
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
