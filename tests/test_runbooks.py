@@ -98,7 +98,11 @@ def test_rolling_restart_ends_after_a_host_was_replaced(hosts):
 def test_node_is_stopped(hosts):
     with check_lock_survival(hosts, 0):
         hosts.run_section("Stop a node")
-    hosts.run_script("db2", "systemctl start interlock-node@2")
+        hosts.run_script("db2", "systemctl start interlock-node@2")
+        wait_for_health(hosts)
+        # The unit runs the command too.
+        assert "Node 1 is safe to stop" in hosts.run_script(
+            "db1", "systemctl restart interlock-node@1")
 
 
 def test_upgrade_with_a_full_stop(hosts):

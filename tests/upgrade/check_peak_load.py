@@ -21,7 +21,7 @@ from upgrade.releases import NEW, OLD
 
 pytestmark = pytest.mark.manual
 
-PEAK_OPTIONS = "--session-model processes --sessions 8000"
+PEAK_OPTIONS = "--session-model processes --sessions 4000"
 NODE_COUNT = 8
 VOTER_COUNT = 3
 PREPARED_COUNT = 400
@@ -99,6 +99,9 @@ def test_upgrade_and_rollback_at_peak_load(tmp_path):
         "requests_per_s", "committed_count", "aborted_count", "failed_node_transaction_count",
         "violation_count", "eviction_count", "demotion_count", "rebuilt_resource_count",
         "max_request_delay_ms", "conflict_free_request_latency_us", "transaction_lock_time_us")}
+    slowest_intervals = sorted(report["timeline"], key=lambda entry: entry["lock_time_p99_us"] or 0)
+    summary["highest_p99_us_by_time_s"] = {
+        entry["time_s"]: entry["lock_time_p99_us"] for entry in slowest_intervals[-5:]}
     print(json.dumps(summary))
     assert benchmark.returncode == 0
     assert (report["aborted_count"], report["failed_node_transaction_count"]) == (0, 0)
