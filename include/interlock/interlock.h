@@ -41,6 +41,8 @@ extern "C" {
 #define INTERLOCK_MAX_NODE_COUNT 64
 #define INTERLOCK_MAX_GLOBAL_ID_SIZE 255
 #define INTERLOCK_MAX_NAME_SIZE 255
+#define INTERLOCK_MAX_KEY_SIZE 127
+#define INTERLOCK_INTEGER_KEY_SIZE 8
 #define INTERLOCK_MAX_VALUE_SIZE 64
 #define INTERLOCK_MAX_PAGE_SIZE 65536
 #define INTERLOCK_MAX_LABEL_SIZE 255
@@ -103,6 +105,16 @@ typedef struct interlock_location {
   int32_t directory;
   int32_t master; /* -1 if the resource has none. */
 } interlock_location;
+
+/* The keys of a resource from `begin` up to but not including `end`. Keys have up to
+ * INTERLOCK_MAX_KEY_SIZE bytes, and are ordered as by memcmp(), a prefix first. All zeros are the
+ * whole range, which a plain lock covers. Its layout is fixed. */
+typedef struct interlock_key_range {
+  const void* begin;
+  size_t begin_size; /* The empty key is the lowest. */
+  const void* end;   /* NULL if the range has no upper bound. */
+  size_t end_size;
+} interlock_key_range;
 
 /* One lock of a call that requests several. Its layout is fixed. */
 typedef struct interlock_lock_specification {
@@ -173,6 +185,10 @@ typedef struct interlock_request_options {
   bool adopt_orphan;       /* Take over an orphan of this name and mode, or fail with CONFLICT. */
   interlock_grant_data* grant_data;           /* For a call with one request. */
   const interlock_release_data* release_data; /* For a conversion that raises no mode. */
+  /* NULL for plain locks, or one range for each lock of the call. A range lock conflicts only with
+   * the locks that overlap it, and has no value block. "Hold at least" reuses only a lock with
+   * exactly that range. A conversion keeps its range, and refuses this option. */
+  const interlock_key_range* ranges;
 } interlock_request_options;
 
 /* A lock that a failed incarnation keeps until its recovery. Later versions may append fields. */
@@ -181,6 +197,7 @@ typedef struct interlock_retained_lock {
   size_t name_size;
   interlock_mode mode; /* An upper bound of what it held. */
   bool is_persistent;
+  interlock_key_range range;
 } interlock_retained_lock;
 
 typedef void (*interlock_retained_lock_visitor)(const interlock_retained_lock* lock, void* context);
@@ -198,6 +215,7 @@ typedef struct interlock_lock_details {
   bool is_persistent;
   bool is_orphan;
   bool is_retained; /* `owner` has failed, and is not recovered yet. */
+  interlock_key_range range;
 } interlock_lock_details;
 
 /* It may call the library. */
@@ -220,6 +238,7 @@ typedef struct interlock_adopted_lock {
   size_t name_size;
   interlock_lock_id lock;
   interlock_mode mode;
+  interlock_key_range range;
 } interlock_adopted_lock;
 
 /* These may call the library. */
@@ -390,6 +409,8 @@ interlock_retry_cause interlock_get_last_retry_cause(void);
 const char* interlock_get_status_name(interlock_status status);
 const char* interlock_get_retry_cause_name(interlock_retry_cause cause);
 const char* interlock_get_mode_name(interlock_mode mode);
+/* Stores `value` + 2^63 in big-endian order, so that these keys are ordered as their integers. */
+interlock_status interlock_make_integer_key(int64_t value, char key[INTERLOCK_INTEGER_KEY_SIZE]);
 /* Accepts both spellings (CW or SX) in any letter case. */
 interlock_status interlock_parse_mode(const char* text, interlock_mode* mode);
 interlock_status interlock_format_transaction_id(interlock_transaction_id id,
@@ -704,6 +725,12 @@ interlock_status interlock_queue_adopt_lock(interlock_queue* queue,
 /* `data` must stay valid until PAGE_READ. */
 interlock_status interlock_queue_read_page(interlock_queue* queue, interlock_lock_id lock,
                                            interlock_grant_data* data, void* context);
+/* The same for a range within that of a retained lock. `range` may be NULL. */
+interlock_status interlock_queue_adopt_range(interlock_queue* queue,
+                                             interlock_transaction* transaction, const char* name,
+                                             size_t name_size, const interlock_key_range* range,
+                                             interlock_mode mode, void* context,
+                                             interlock_lock_id* lock);
 interlock_status interlock_queue_locate(interlock_queue* queue, const char* name, size_t name_size,
                                         void* context);
 

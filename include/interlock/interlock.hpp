@@ -86,6 +86,7 @@ struct HoldResult {
 struct LockSpecification {
   std::string_view name;
   Mode mode = Mode::NL;
+  const KeyRange* range = nullptr;  // Null for a plain lock.
 };
 
 // This node's part of a transaction. It owns its locks; the destructor releases them as
@@ -116,6 +117,14 @@ class INTERLOCK_API Transaction {
   // no attached one. Fails with `invalid_argument` while that lock has a pending request.
   Result<HoldResult> hold_at_least(std::string_view name, Mode mode,
                                    const RequestOptions& options = {});
+
+  // The same two for the keys of `range`. Such a lock conflicts only with the locks that overlap
+  // it, which a plain one always does, and has no value block. hold_range_at_least() reuses only a
+  // lock with exactly that range. An empty, reversed or oversized range gives `invalid_argument`.
+  Result<LockId> acquire_range(std::string_view name, const KeyRange& range, Mode mode,
+                               const RequestOptions& options = {});
+  Result<HoldResult> hold_range_at_least(std::string_view name, const KeyRange& range, Mode mode,
+                                         const RequestOptions& options = {});
 
   // Counts a lock taken outside any transaction as this one's in deadlock detection, until
   // detach() or end(). A lock is attached to one transaction at a time.
@@ -229,6 +238,17 @@ class INTERLOCK_API CompletionQueue {
   Result<LockId> adopt_lock(Transaction* transaction, std::string_view name, Mode mode,
                             void* context);
 
+  // The same calls for the keys of `range`. See Transaction::acquire_range(). An adoption needs a
+  // retained lock whose range contains it, and takes over a persistent one only if it is equal.
+  Result<LockId> request_range(Transaction* transaction, std::string_view name,
+                               const KeyRange& range, Mode mode, const RequestOptions& options,
+                               void* context);
+  Result<HoldResult> request_range_at_least(Transaction& transaction, std::string_view name,
+                                            const KeyRange& range, Mode mode,
+                                            const RequestOptions& options, void* context);
+  Result<LockId> adopt_range(Transaction* transaction, std::string_view name, const KeyRange& range,
+                             Mode mode, void* context);
+
   Status locate(std::string_view name, void* context);
   // The asynchronous Node::read_page(). `data` must stay valid until the event `page_read`.
   Status read_page(LockId lock, GrantData& data, void* context);
@@ -338,6 +358,11 @@ class INTERLOCK_API Node {
   // `notice_queue`, if that is not null.
   Result<Lock> acquire(std::string_view name, Mode mode, const RequestOptions& options = {},
                        CompletionQueue* notice_queue = nullptr, void* notice_context = nullptr);
+  // The same for the keys of `range`. See Transaction::acquire_range().
+  Result<Lock> acquire_range(std::string_view name, const KeyRange& range, Mode mode,
+                             const RequestOptions& options = {},
+                             CompletionQueue* notice_queue = nullptr,
+                             void* notice_context = nullptr);
   // Blocks until the conversion ends. After `unacknowledged` the lock has the new mode, and after
   // any other failure the old one.
   Status convert(LockId lock, Mode mode, const RequestOptions& options = {});

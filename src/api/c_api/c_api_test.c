@@ -257,6 +257,36 @@ static void test_many_events(void) {
   EXPECT(count == 0);
 }
 
+static void count_open_range(const interlock_lock_details* lock, void* count) {
+  *(int*)count += lock->range.begin_size == INTERLOCK_INTEGER_KEY_SIZE && lock->range.end == NULL;
+}
+
+static void test_range_locks(void) {
+  char keys[2][INTERLOCK_INTEGER_KEY_SIZE];
+  EXPECT_OK(interlock_make_integer_key(-1, keys[0]));
+  EXPECT_OK(interlock_make_integer_key(7, keys[1]));
+  interlock_key_range range = {keys[0], sizeof keys[0], keys[1], sizeof keys[1]};
+  const interlock_request_options options = {
+      .size = sizeof options, .no_wait = true, .ranges = &range};
+  interlock_transaction* first = begin_transaction(0);
+  interlock_transaction* second = begin_transaction(1);
+  interlock_lock_id lock = 0;
+  EXPECT_OK(interlock_transaction_acquire(first, NAME("seat"), INTERLOCK_EX, &options, &lock));
+  EXPECT_INVALID(interlock_node_convert(nodes[0], lock, INTERLOCK_PR, &options), "ranges");
+  EXPECT(interlock_transaction_acquire(second, NAME("seat"), INTERLOCK_PR, &options, &lock) ==
+         INTERLOCK_CONFLICT);
+  range = (interlock_key_range){keys[1], sizeof keys[1], keys[0], sizeof keys[0]};
+  EXPECT_INVALID(interlock_transaction_acquire(second, NAME("seat"), INTERLOCK_EX, &options, &lock),
+                 "range");
+  range = (interlock_key_range){keys[1], sizeof keys[1], NULL, 0};
+  EXPECT_OK(interlock_transaction_acquire(second, NAME("seat"), INTERLOCK_EX, &options, &lock));
+  int count = 0;
+  EXPECT_OK(interlock_node_query_resource(nodes[0], NAME("seat"), count_open_range, &count));
+  EXPECT(count == 1);
+  commit_transaction(first);
+  commit_transaction(second);
+}
+
 static void test_disk(void) {
   char buffer[6];
   uint64_t disk_size = 0;
@@ -472,6 +502,7 @@ int main(int argument_count, char** arguments) {
   test_many_events();
   test_savepoints_and_orphans();
   test_prepared_transactions();
+  test_range_locks();
   test_disk();
   test_leave();
   interlock_queue_destroy(queues[1]);

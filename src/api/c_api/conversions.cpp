@@ -27,6 +27,7 @@ static_assert(has_value(EventType::prepared, INTERLOCK_EVENT_PREPARED));
 static_assert(has_value(RetryCause::not_member, INTERLOCK_RETRY_NOT_MEMBER));
 static_assert(has_value(NodeState::failed, INTERLOCK_NODE_FAILED));
 static_assert(kMaxNodeCount == INTERLOCK_MAX_NODE_COUNT);
+static_assert(kMaxKeySize == INTERLOCK_MAX_KEY_SIZE);
 static_assert(kMaxNameSize == INTERLOCK_MAX_NAME_SIZE);
 static_assert(kMaxValueSize == INTERLOCK_MAX_VALUE_SIZE);
 static_assert(kMaxLabelSize == INTERLOCK_MAX_LABEL_SIZE);
@@ -89,6 +90,30 @@ RequestOptions convert_options(const interlock_request_options* options, Release
   return target;
 }
 
+RequestOptions convert_conversion_options(const interlock_request_options* options,
+                                          ReleaseData&& storage) {
+  if (read_struct(options).ranges != nullptr) {
+    throw std::invalid_argument("a conversion cannot have ranges: the lock keeps its range");
+  }
+  return convert_options(options, std::move(storage));
+}
+
+KeyRange convert_range(const interlock_key_range* range) {
+  KeyRange target;
+  if (range != nullptr) {
+    target.begin = make_text(range->begin, range->begin_size, "begin");
+    if (range->end != nullptr || range->end_size != 0) {
+      target.end = make_text(range->end, range->end_size, "end");
+    }
+  }
+  return target;
+}
+
+interlock_key_range convert_range(const KeyRange& range) {
+  return {range.begin.data(), range.begin.size(), range.end ? range.end->data() : nullptr,
+          range.end ? range.end->size() : 0};
+}
+
 ReleaseOptions convert_options(const interlock_release_options* options, ReleaseData&& storage) {
   const interlock_release_options source = read_struct(options);
   return {.acknowledge = source.acknowledge,
@@ -123,11 +148,17 @@ interlock_location convert_location(const ResourceLocation& location) {
 }
 
 LockList::LockList(const interlock_lock_specification* specifications, std::size_t count,
-                   interlock_lock_id* locks)
+                   const interlock_request_options* options, interlock_lock_id* locks)
     : output_(make_span(locks, count, "locks")), locks_(count) {
   for (const auto& specification : make_span(specifications, count, "specifications")) {
     specifications_.push_back({make_text(specification.name, specification.name_size, "name"),
                                convert_mode(specification.mode)});
+  }
+  if (const interlock_key_range* const ranges = read_struct(options).ranges) {
+    ranges_.reserve(count);
+    for (std::size_t index = 0; index < count; ++index) {
+      specifications_[index].range = &ranges_.emplace_back(convert_range(&ranges[index]));
+    }
   }
 }
 

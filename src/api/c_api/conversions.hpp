@@ -157,16 +157,28 @@ Mode convert_mode(interlock_mode mode);
 // These two pass null through. The first clears the output fields.
 GrantData* convert_grant_data(interlock_grant_data* data);
 const ReleaseData* convert_release_data(const interlock_release_data* data, ReleaseData& storage);
-// The results of these two refer to `storage`, which lasts until the end of the full expression.
+// The results of these three refer to `storage`, which lasts until the end of the full expression.
 RequestOptions convert_options(const interlock_request_options* options,
                                ReleaseData&& storage = {});
+// A conversion cannot have ranges.
+RequestOptions convert_conversion_options(const interlock_request_options* options,
+                                          ReleaseData&& storage = {});
 ReleaseOptions convert_options(const interlock_release_options* options,
                                ReleaseData&& storage = {});
 TransactionOptions convert_options(const interlock_transaction_options* options);
 NodeOptions convert_options(const interlock_node_options* options);
 
+// Null gives the whole range.
+KeyRange convert_range(const interlock_key_range* range);
+// The range of a call that requests one lock.
+inline KeyRange read_range(const interlock_request_options* options) {
+  return convert_range(read_struct(options).ranges);
+}
+
 // From C++ to C.
 
+// The result refers to `range`.
+interlock_key_range convert_range(const KeyRange& range);
 interlock_location convert_location(const ResourceLocation& location);
 inline interlock_incarnation convert_incarnation(Incarnation incarnation) {
   return {incarnation.node, incarnation.number};
@@ -226,7 +238,7 @@ interlock_status run_hold_call(interlock_hold_result* output, Call call) {
 class LockList {
  public:
   LockList(const interlock_lock_specification* specifications, std::size_t count,
-           interlock_lock_id* locks);
+           const interlock_request_options* options, interlock_lock_id* locks);
 
   // Runs call(specifications, locks), and copies the lock IDs to the caller.
   template <typename Call>
@@ -243,6 +255,7 @@ class LockList {
   static constexpr std::size_t kInlineCount = 16;
 
   std::span<interlock_lock_id> output_;
+  std::vector<KeyRange> ranges_;
   boost::container::small_vector<LockSpecification, kInlineCount> specifications_;
   boost::container::small_vector<LockId, kInlineCount> locks_;
 };

@@ -36,7 +36,8 @@ interlock_status run_visit_call(interlock_lock_visitor visit, void* context, Que
                                              convert_optional_mode(lock.requested_mode),
                                              lock.is_persistent,
                                              lock.is_orphan,
-                                             lock.is_retained};
+                                             lock.is_retained,
+                                             convert_range(lock.range)};
         visit(&details, context);
       }
     });

@@ -127,7 +127,7 @@ interlock_status interlock_node_list_retained_locks(interlock_node* node,
       for (const RetainedLock& lock : *locks) {
         const interlock_retained_lock converted_lock{lock.name.data(), lock.name.size(),
                                                      static_cast<interlock_mode>(lock.mode),
-                                                     lock.is_persistent};
+                                                     lock.is_persistent, convert_range(lock.range)};
         visit(&converted_lock, context);
       }
     }
@@ -166,9 +166,9 @@ interlock_status interlock_node_acquire(interlock_node* node, const char* name, 
                                         interlock_queue* notice_queue, void* notice_context,
                                         interlock_lock** lock) {
   return run_handle_call(lock, [&] {
-    return unwrap(node).acquire(make_text(name, name_size, "name"), convert_mode(mode),
-                                convert_options(options), unwrap_optional(notice_queue),
-                                notice_context);
+    return unwrap(node).acquire_range(make_text(name, name_size, "name"), read_range(options),
+                                      convert_mode(mode), convert_options(options),
+                                      unwrap_optional(notice_queue), notice_context);
   });
 }
 
@@ -188,7 +188,8 @@ interlock_status interlock_node_convert(interlock_node* node, interlock_lock_id 
                                         interlock_mode mode,
                                         const interlock_request_options* options) {
   return run_call([&] {
-    return unwrap(node).convert(LockId{lock}, convert_mode(mode), convert_options(options));
+    return unwrap(node).convert(LockId{lock}, convert_mode(mode),
+                                convert_conversion_options(options));
   });
 }
 

@@ -57,9 +57,9 @@ interlock_status interlock_node_adopt_prepared_transaction(
       return adopted.get_status();
     }
     for (const AdoptedLock& source : adopted->locks) {
-      const interlock_adopted_lock target{source.name.data(), source.name.size(),
-                                          static_cast<interlock_lock_id>(source.lock),
-                                          static_cast<interlock_mode>(source.mode)};
+      const interlock_adopted_lock target{
+          source.name.data(), source.name.size(), static_cast<interlock_lock_id>(source.lock),
+          static_cast<interlock_mode>(source.mode), convert_range(source.range)};
       if (visit != nullptr) {
         visit(&target, context);
       }

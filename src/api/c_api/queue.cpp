@@ -67,9 +67,9 @@ interlock_status interlock_queue_request_lock(interlock_queue* queue,
                                               const interlock_request_options* options,
                                               void* context, interlock_lock_id* lock) {
   return run_lock_call(lock, [&] {
-    return unwrap(queue).request_lock(unwrap_optional(transaction),
-                                      make_text(name, name_size, "name"), convert_mode(mode),
-                                      convert_options(options), context);
+    return unwrap(queue).request_range(unwrap_optional(transaction),
+                                       make_text(name, name_size, "name"), read_range(options),
+                                       convert_mode(mode), convert_options(options), context);
   });
 }
 
@@ -80,10 +80,11 @@ interlock_status interlock_queue_request_locks(interlock_queue* queue,
                                                const interlock_request_options* options,
                                                void* context, interlock_lock_id* locks) {
   return run_call([&] {
-    return LockList(specifications, count, locks).run_request([&](auto requests, auto lock_ids) {
-      return unwrap(queue).request_locks(unwrap_optional(transaction), requests, lock_ids,
-                                         convert_options(options), context);
-    });
+    return LockList(specifications, count, options, locks)
+        .run_request([&](auto requests, auto lock_ids) {
+          return unwrap(queue).request_locks(unwrap_optional(transaction), requests, lock_ids,
+                                             convert_options(options), context);
+        });
   });
 }
 
@@ -92,10 +93,11 @@ interlock_status interlock_queue_request_ordered_locks(
     const interlock_lock_specification* specifications, size_t count,
     const interlock_request_options* options, void* context, interlock_lock_id* locks) {
   return run_call([&] {
-    return LockList(specifications, count, locks).run_request([&](auto requests, auto lock_ids) {
-      return unwrap(queue).request_ordered_locks(unwrap_optional(transaction), requests, lock_ids,
-                                                 convert_options(options), context);
-    });
+    return LockList(specifications, count, options, locks)
+        .run_request([&](auto requests, auto lock_ids) {
+          return unwrap(queue).request_ordered_locks(unwrap_optional(transaction), requests,
+                                                     lock_ids, convert_options(options), context);
+        });
   });
 }
 
@@ -105,7 +107,7 @@ interlock_status interlock_queue_request_conversion(interlock_queue* queue, inte
                                                     void* context) {
   return run_call([&] {
     return unwrap(queue).request_conversion(LockId{lock}, convert_mode(mode),
-                                            convert_options(options), context);
+                                            convert_conversion_options(options), context);
   });
 }
 
@@ -116,8 +118,9 @@ interlock_status interlock_queue_request_at_least(interlock_queue* queue,
                                                   const interlock_request_options* options,
                                                   void* context, interlock_hold_result* result) {
   return run_hold_call(result, [&] {
-    return unwrap(queue).request_at_least(unwrap(transaction), make_text(name, name_size, "name"),
-                                          convert_mode(mode), convert_options(options), context);
+    return unwrap(queue).request_range_at_least(
+        unwrap(transaction), make_text(name, name_size, "name"), read_range(options),
+        convert_mode(mode), convert_options(options), context);
   });
 }
 
@@ -140,10 +143,19 @@ interlock_status interlock_queue_adopt_lock(interlock_queue* queue,
                                             interlock_transaction* transaction, const char* name,
                                             size_t name_size, interlock_mode mode, void* context,
                                             interlock_lock_id* lock) {
+  return interlock_queue_adopt_range(queue, transaction, name, name_size, nullptr, mode, context,
+                                     lock);
+}
+
+interlock_status interlock_queue_adopt_range(interlock_queue* queue,
+                                             interlock_transaction* transaction, const char* name,
+                                             size_t name_size, const interlock_key_range* range,
+                                             interlock_mode mode, void* context,
+                                             interlock_lock_id* lock) {
   return run_lock_call(lock, [&] {
-    return unwrap(queue).adopt_lock(unwrap_optional(transaction),
-                                    make_text(name, name_size, "name"), convert_mode(mode),
-                                    context);
+    return unwrap(queue).adopt_range(unwrap_optional(transaction),
+                                     make_text(name, name_size, "name"), convert_range(range),
+                                     convert_mode(mode), context);
   });
 }
 

@@ -78,7 +78,8 @@ interlock_status interlock_transaction_acquire(interlock_transaction* transactio
                                                interlock_lock_id* lock) {
   return run_lock_call(lock, [&] {
     return unwrap(transaction)
-        .acquire(make_text(name, name_size, "name"), convert_mode(mode), convert_options(options));
+        .acquire_range(make_text(name, name_size, "name"), read_range(options), convert_mode(mode),
+                       convert_options(options));
   });
 }
 
@@ -86,9 +87,10 @@ interlock_status interlock_transaction_acquire_all(
     interlock_transaction* transaction, const interlock_lock_specification* specifications,
     size_t count, const interlock_request_options* options, interlock_lock_id* locks) {
   return run_call([&] {
-    return LockList(specifications, count, locks).run_request([&](auto requests, auto lock_ids) {
-      return unwrap(transaction).acquire_all(requests, lock_ids, convert_options(options));
-    });
+    return LockList(specifications, count, options, locks)
+        .run_request([&](auto requests, auto lock_ids) {
+          return unwrap(transaction).acquire_all(requests, lock_ids, convert_options(options));
+        });
   });
 }
 
@@ -99,8 +101,8 @@ interlock_status interlock_transaction_hold_at_least(interlock_transaction* tran
                                                      interlock_hold_result* result) {
   return run_hold_call(result, [&] {
     return unwrap(transaction)
-        .hold_at_least(make_text(name, name_size, "name"), convert_mode(mode),
-                       convert_options(options));
+        .hold_range_at_least(make_text(name, name_size, "name"), read_range(options),
+                             convert_mode(mode), convert_options(options));
   });
 }
 

@@ -49,6 +49,12 @@ const char* interlock_get_mode_name(interlock_mode mode) {
   return is_known ? get_mode_name(static_cast<Mode>(mode)).data() : nullptr;
 }
 
+interlock_status interlock_make_integer_key(int64_t value, char key[INTERLOCK_INTEGER_KEY_SIZE]) {
+  return run_call([&] {
+    make_integer_key(value).copy(&require_pointer(key, "key"), INTERLOCK_INTEGER_KEY_SIZE);
+  });
+}
+
 interlock_status interlock_parse_mode(const char* text, interlock_mode* mode) {
   return run_call([&] {
     const std::optional<Mode> value = parse_mode(&require_pointer(text, "text"));

@@ -143,8 +143,10 @@ class BatchAdoption {
   // The engine's bound on the first attempt also applies to all attempts together.
   static constexpr Duration kMaxDuration = std::chrono::milliseconds(8500);
 
-  static std::pair<std::string_view, Mode> get_sort_key(const LockSpecification& specification) {
-    return {specification.name, specification.mode};
+  static std::tuple<std::string_view, Mode, KeyRange> get_sort_key(
+      const LockSpecification& specification) {
+    return {specification.name, specification.mode,
+            specification.range != nullptr ? *specification.range : KeyRange()};
   }
 
   Status adopt_sorted_orphans(Specifications specifications) {

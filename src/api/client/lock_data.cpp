@@ -79,6 +79,14 @@ void finish_grant_slot(Client& client, DataSlotId id, bool is_delivered) {
   client.get_data_slots().return_slot(id);
 }
 
+Status refuse_range_lock(Client& client, LockId lock) {
+  bool has_range = false;
+  client.get_lock_states().update_state(
+      lock, [&](const LockState& state) { has_range = state.has_range; });
+  return has_range ? make_lock_error(lock, "has a range, and so no value block and no page")
+                   : Status();
+}
+
 Status validate_release_data(Client& client, LockId lock, const ReleaseData* data, Mode new_mode) {
   if (data == nullptr) [[likely]] {
     return {};
@@ -88,6 +96,7 @@ Status validate_release_data(Client& client, LockId lock, const ReleaseData* dat
   }
   Mode mode = Mode::NL;
   client.get_lock_states().update_state(lock, [&](const LockState& state) { mode = state.mode; });
+  INTERLOCK_RETURN_IF_ERROR(refuse_range_lock(client, lock));
   if (!can_write_value(mode)) {
     return make_lock_error(lock, "must hold PW or EX to pass release_data");
   }

@@ -33,6 +33,8 @@ void submit_release_data(ClientSession& session, LockId lock, const ReleaseData*
 Status pass_release_data(ClientSession& session, LockId lock, const ReleaseOptions& options,
                          PortId port = 0, void* context = nullptr);
 
+// Fails if `lock` has a range.
+Status refuse_range_lock(Client& client, LockId lock);
 Status require_pages(const Client& client, std::string_view feature_name = "pages");
 
 // These implement the methods of Node.

@@ -171,6 +171,7 @@ Status begin_conversion(ClientSession& session, LockRequestRecord& request,
   }
   if (options.grant_data != nullptr || options.release_data != nullptr) [[unlikely]] {
     Client& client = session.get_client();
+    INTERLOCK_RETURN_IF_ERROR(refuse_range_lock(client, request.lock));
     INTERLOCK_RETURN_IF_ERROR(validate_grant_data(client, options.grant_data));
     INTERLOCK_RETURN_IF_ERROR(
         validate_release_data(client, request.lock, options.release_data, request.mode));

@@ -50,6 +50,7 @@ struct LockState {
   bool is_persistent = false;
   bool is_rolled_back = false;  // A rollback made the latest down-conversion.
   bool has_transaction = false;
+  bool has_range = false;
 };
 
 // Stores most states in 16 bytes. Thread-safe. A spin lock for each handle index guards a few
@@ -66,12 +67,13 @@ class LockStateTable {
   }
 
   // Gives `lock` the state of a new lock with a pending request.
-  void add_lock(Handle lock, bool has_transaction) {
+  void add_lock(Handle lock, bool has_transaction, bool has_range = false) {
     const auto [entry, extension] = get_entry(lock);
     for (Word word = entry.word; !try_lock_entry(entry, word);) {
       sched_yield();
     }
-    store_state(entry, extension, lock, {.has_transaction = has_transaction});
+    store_state(entry, extension, lock,
+                {.has_transaction = has_transaction, .has_range = has_range});
   }
 
   // Calls update(state), which must not block or throw. Returns false instead if another lock has
@@ -93,7 +95,7 @@ class LockStateTable {
   }
 
  private:
-  static constexpr int kNumberBitCount = 27;
+  static constexpr int kNumberBitCount = 26;
 
   // It has no padding bit, which a comparison would read.
   struct Word {
@@ -106,6 +108,7 @@ class LockStateTable {
     std::uint64_t is_persistent : 1;
     std::uint64_t is_rolled_back : 1;
     std::uint64_t has_transaction : 1;
+    std::uint64_t has_range : 1;
     std::uint64_t has_extension : 1;
     std::uint64_t request_number : kNumberBitCount;
   };
@@ -156,7 +159,8 @@ class LockStateTable {
             .is_cancellable = word.is_cancellable != 0,
             .is_persistent = word.is_persistent != 0,
             .is_rolled_back = word.is_rolled_back != 0,
-            .has_transaction = word.has_transaction != 0};
+            .has_transaction = word.has_transaction != 0,
+            .has_range = word.has_range != 0};
   }
 
   // Also unlocks `entry`.
@@ -176,6 +180,7 @@ class LockStateTable {
                       .is_persistent = state.is_persistent,
                       .is_rolled_back = state.is_rolled_back,
                       .has_transaction = state.has_transaction,
+                      .has_range = state.has_range,
                       .has_extension = has_extension,
                       .request_number = state.request_number},
                      std::memory_order_release);

@@ -9,9 +9,17 @@
 #include "client/lock_calls.hpp"
 #include "client/lock_data.hpp"
 #include "lock/mode.hpp"
+#include "protocol/feature_gate.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock::detail {
+namespace {
+
+bool has_range(const LockSpecification& specification) {
+  return specification.range != nullptr && !specification.range->is_whole();
+}
+
+}  // namespace
 
 RequestSubmitter::RequestSubmitter(ClientSession& session, ClientTransaction* transaction,
                                    const Operation& operation, const RequestLimit& limit)
@@ -30,6 +38,14 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
   for (const LockSpecification& specification : specifications) {
     INTERLOCK_RETURN_IF_ERROR(validate_name(specification.name));
     INTERLOCK_RETURN_IF_ERROR(validate_mode_and_options(specification.mode, options));
+    if (has_range(specification)) [[unlikely]] {
+      INTERLOCK_RETURN_IF_ERROR(encode_range(*specification.range).get_status());
+      INTERLOCK_RETURN_IF_ERROR(require_protocol_version(
+          session_.get_client().get_page().protocol_version, kRangeProtocolVersion, "range locks"));
+      if (options.grant_data != nullptr) {
+        return make_argument_error("a lock with a range cannot take grant_data");
+      }
+    }
   }
   if (options.adopt_orphan && operation_.has_flag(kHoldFlag)) {
     return make_adoption_error();
@@ -69,7 +85,9 @@ SubmissionOrder RequestSubmitter::choose_order(std::span<const LockSpecification
   }
   if (is_sequence_) {
     std::ranges::sort(indexes, {}, [&](std::size_t index) {
-      return std::pair(specifications[index].name, index);
+      const KeyRange* const range = specifications[index].range;
+      return std::tuple(specifications[index].name,
+                        range != nullptr ? std::string_view(range->begin) : "", index);
     });
   }
   return indexes;
@@ -79,6 +97,9 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
                                                             std::uint64_t context) {
   const HashedName name(specification.name);
   const Mode mode = specification.mode;
+  const EncodedRange encoded_range =
+      has_range(specification) ? *encode_range(*specification.range) : EncodedRange();
+  const RangeView range = encoded_range.get_view();
   Client& client = session_.get_client();
   operation_.context = context;
   bool may_have_lock = false;
@@ -89,10 +110,12 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
   }
   if (operation_.has_flag(kHoldFlag)) {
     if (may_have_lock) {
-      if (const Handle lock = allows_fast_path_ ? transaction_->find_fast_lock(name, mode) : 0) {
+      if (const Handle lock = allows_fast_path_ && range.is_whole()
+                                  ? transaction_->find_fast_lock(name, mode)
+                                  : 0) {
         return reuse_lock(lock, mode, /*is_fast_lock=*/true);
       }
-      const Result<Handle> lock = find_lock(name.bytes);
+      const Result<Handle> lock = find_lock(name.bytes, range);
       INTERLOCK_RETURN_IF_ERROR(lock.get_status());
       if (*lock != 0) {
         return reuse_lock(*lock, mode, /*is_fast_lock=*/false);
@@ -101,7 +124,7 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
     INTERLOCK_RETURN_IF_ERROR(
         session_.check_capacity(client.get_page().lock_capacity, 1, "max_lock_count"));
   }
-  if (const Handle lock = try_fast_path(name, mode)) {
+  if (const Handle lock = range.is_whole() ? try_fast_path(name, mode) : 0) {
     return SubmittedRequest{add_new_lock(lock, mode), true};
   }
 
@@ -111,12 +134,13 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
   if (transaction_ != nullptr) {
     transaction_->announce(session_);
   }
-  const LockRequestRecord record = add_new_lock(operation.lock, mode);
+  const LockRequestRecord record = add_new_lock(operation.lock, mode, !range.is_whole());
   client.get_handles().store_owner(operation.lock, operation.transaction);
   client.get_handles().store_record(operation.lock, HandleState::lock, operation.transaction);
   if (record.data_slot != 0) [[unlikely]] {
     submit_grant_slot(session_, record.data_slot, operation, limit_);
   }
+  stage_range(operation, range);
   session_.submit_operation(operation, name.bytes, &limit_);
   if (is_sequence_) {
     operation_.type = OperationType::request_next_lock;
@@ -125,8 +149,8 @@ Result<SubmittedRequest> RequestSubmitter::dispatch_request(const LockSpecificat
   return SubmittedRequest{record};
 }
 
-LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode) {
-  session_.get_client().get_lock_states().add_lock(lock, transaction_ != nullptr);
+LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode, bool has_range) {
+  session_.get_client().get_lock_states().add_lock(lock, transaction_ != nullptr, has_range);
   return {.lock = LockId{lock},
           .mode = mode,
           .is_adoption = operation_.is_adoption(),
@@ -135,10 +159,21 @@ LockRequestRecord RequestSubmitter::add_new_lock(Handle lock, Mode mode) {
           .limit = limit_};
 }
 
-Result<Handle> RequestSubmitter::find_lock(std::string_view name) {
+void RequestSubmitter::stage_range(Operation& operation, RangeView range) {
+  if (!range.is_whole()) [[unlikely]] {
+    session_.submit_operation({.type = OperationType::stage_range,
+                               .lock = operation.lock,
+                               .transaction = operation.transaction},
+                              range.get_bytes());
+    operation.set_flag(kRangeFlag);
+  }
+}
+
+Result<Handle> RequestSubmitter::find_lock(std::string_view name, RangeView range) {
   transaction_->transfer_fast_locks(session_);
-  INTERLOCK_RETURN_IF_ERROR(session_.call_engine(
-      {.type = OperationType::find_lock, .transaction = operation_.transaction}, name, &limit_));
+  Operation operation{.type = OperationType::find_lock, .transaction = operation_.transaction};
+  stage_range(operation, range);
+  INTERLOCK_RETURN_IF_ERROR(session_.call_engine(operation, name, &limit_));
   const auto lock = session_.get_reply<Handle>();
   return find_lock_transaction(session_.get_client(), LockId{lock}) ? lock : 0;
 }

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/key_range.hpp"
 #include "client/client_transaction.hpp"
 #include "client/lock_requests.hpp"
 
@@ -54,10 +55,12 @@ class RequestSubmitter {
  private:
   Result<SubmittedRequest> dispatch_request(const LockSpecification& specification,
                                             std::uint64_t context);
-  // Returns the transaction's strongest lock on `name`, or 0.
-  Result<Handle> find_lock(std::string_view name);
+  // Returns the transaction's strongest lock on exactly `range` of `name`, or 0.
+  Result<Handle> find_lock(std::string_view name, RangeView range);
+  // Precedes the submission of `operation`.
+  void stage_range(Operation& operation, RangeView range);
   Result<SubmittedRequest> reuse_lock(Handle lock, Mode mode, bool is_fast_lock);
-  LockRequestRecord add_new_lock(Handle lock, Mode mode);
+  LockRequestRecord add_new_lock(Handle lock, Mode mode, bool has_range = false);
   Handle try_fast_path(const HashedName& name, Mode mode);
 
   ClientSession& session_;

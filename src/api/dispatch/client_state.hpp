@@ -1,6 +1,7 @@
 // What the engine's thread knows about one client. None of it is in shared memory.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
@@ -66,6 +67,8 @@ class ClientState {
   Pool<HandleBinding> bindings;
   ConversionLog conversions{bindings};
   std::set<PoolIndex> unconfirmed_adoptions;  // The application has not received these locks.
+  // See OperationType::stage_range.
+  boost::unordered_flat_map<Handle, EncodedRange> staged_ranges;
   WriteBarrier write_barrier;
   std::set<PortId> queue_ports;
   std::size_t disk_operation_count = 0;

@@ -210,6 +210,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::find_unwritten_page:
       INTERLOCK_RETURN_IF_ERROR(check_user());
       return write_reply(Result(find_unwritten_page()));
+    case OperationType::stage_range:
+      stage_range();
+      return {};
     case OperationType::padding:
       break;
   }
@@ -351,7 +354,29 @@ void OperationExecutor::expire_deferred() {
   operation_.set_flag(kAcknowledgeFlag, false);
 }
 
+// Each session has at most one range that its next operation has yet to take.
+void OperationExecutor::stage_range() {
+  if (client_.staged_ranges.size() == kMaxBlockCount) {
+    throw SessionError("a client has staged more ranges than it can have sessions");
+  }
+  client_.staged_ranges[get_range_handle()] = EncodedRange(RangeView(payload_));
+}
+
+EncodedRange OperationExecutor::take_staged_range() {
+  if (!operation_.has_flag(kRangeFlag)) [[likely]] {
+    return {};
+  }
+  const auto entry = client_.staged_ranges.find(get_range_handle());
+  if (entry == client_.staged_ranges.end()) {
+    throw SessionError("an operation has kRangeFlag, but no staged range");
+  }
+  EncodedRange range = std::move(entry->second);
+  client_.staged_ranges.erase(entry);
+  return range;
+}
+
 Status OperationExecutor::request_lock() {
+  const EncodedRange range = take_staged_range();
   const Handle handle = operation_.lock;
   const Handle previous_handle = std::exchange(session_->last_requested_lock, handle);
   std::optional<LockId> predecessor;
@@ -370,6 +395,7 @@ Status OperationExecutor::request_lock() {
       .target = get_target(),
       .notice_target = client_.make_notice_target(handle, operation_.notice_port),
       .is_adoption = operation_.has_flag(kAdoptionFlag),
+      .range = range.get_view(),
       .predecessor = predecessor};
   if (request.is_adoption) [[unlikely]] {
     context_.adopted_locks.record_adoption(client_, handle, operation_.transaction);
@@ -408,7 +434,8 @@ Status OperationExecutor::request_lock() {
 }
 
 Handle OperationExecutor::find_lock() {
-  const Result<LockId> lock = engine_.find_strongest_lock(get_transaction(), get_name());
+  const Result<LockId> lock =
+      engine_.find_strongest_lock(get_transaction(), get_name(), take_staged_range().get_view());
   if (!lock.is_ok() || *lock == LockId::none) {
     return 0;
   }

@@ -53,6 +53,12 @@ class OperationExecutor {
   // The same for a release or a transaction's end. Returns whether it is deferred.
   bool defer_end(HandleBinding& binding);
 
+  Handle get_range_handle() const {
+    return operation_.lock != 0 ? operation_.lock : operation_.transaction;
+  }
+  void stage_range();
+  // Returns the whole range for an operation without kRangeFlag.
+  EncodedRange take_staged_range();
   Status request_lock();
   Handle find_lock();
   Result<bool> cancel_requests();

@@ -12,6 +12,8 @@ interlock_add_test(runtime SHARDS 4 LIBRARIES interlock_runtime interlock_cluste
                            lockspace_test.cpp node_test.cpp overload_test.cpp send_thread_test.cpp session_test.cpp
                            prepared_transactions_test.cpp recovery_handler_test.cpp
                            wait_bound_test.cpp)
+interlock_add_test(range_lock SOURCES range_lock_test.cpp
+                   LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(page SOURCES page_test.cpp LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)

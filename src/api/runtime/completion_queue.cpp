@@ -200,9 +200,15 @@ Result<bool> CompletionQueue::request_admission(Transaction& transaction, void* 
 Result<LockId> CompletionQueue::request_lock(Transaction* transaction, std::string_view name,
                                              Mode mode, const RequestOptions& options,
                                              void* context) {
+  return request_range(transaction, name, {}, mode, options, context);
+}
+
+Result<LockId> CompletionQueue::request_range(Transaction* transaction, std::string_view name,
+                                              const KeyRange& range, Mode mode,
+                                              const RequestOptions& options, void* context) {
   const posix::CancellationGuard cancellation_guard;
   return get_lock_id(submit_request(*queue_, transaction, {.type = OperationType::request_lock},
-                                    {name, mode}, options, context));
+                                    {name, mode, &range}, options, context));
 }
 
 Status CompletionQueue::request_locks(Transaction* transaction,
@@ -224,18 +230,31 @@ Status CompletionQueue::request_ordered_locks(Transaction* transaction,
 Result<HoldResult> CompletionQueue::request_at_least(Transaction& transaction,
                                                      std::string_view name, Mode mode,
                                                      const RequestOptions& options, void* context) {
+  return request_range_at_least(transaction, name, {}, mode, options, context);
+}
+
+Result<HoldResult> CompletionQueue::request_range_at_least(Transaction& transaction,
+                                                           std::string_view name,
+                                                           const KeyRange& range, Mode mode,
+                                                           const RequestOptions& options,
+                                                           void* context) {
   const posix::CancellationGuard cancellation_guard;
   return submit_request(*queue_, &transaction,
                         {.type = OperationType::request_lock, .flags = detail::kHoldFlag},
-                        {name, mode}, options, context);
+                        {name, mode, &range}, options, context);
 }
 
 Result<LockId> CompletionQueue::adopt_lock(Transaction* transaction, std::string_view name,
                                            Mode mode, void* context) {
+  return adopt_range(transaction, name, {}, mode, context);
+}
+
+Result<LockId> CompletionQueue::adopt_range(Transaction* transaction, std::string_view name,
+                                            const KeyRange& range, Mode mode, void* context) {
   const posix::CancellationGuard cancellation_guard;
   const Operation operation{.type = OperationType::request_lock, .flags = detail::kAdoptionFlag};
-  return get_lock_id(
-      submit_request(*queue_, transaction, operation, {name, mode}, {.no_wait = true}, context));
+  return get_lock_id(submit_request(*queue_, transaction, operation, {name, mode, &range},
+                                    {.no_wait = true}, context));
 }
 
 Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,

@@ -168,11 +168,17 @@ Result<Transaction> Node::start_transaction(std::optional<TransactionId> joined_
 
 Result<Lock> Node::acquire(std::string_view name, Mode mode, const RequestOptions& options,
                            CompletionQueue* notice_queue, void* notice_context) {
+  return acquire_range(name, {}, mode, options, notice_queue, notice_context);
+}
+
+Result<Lock> Node::acquire_range(std::string_view name, const KeyRange& range, Mode mode,
+                                 const RequestOptions& options, CompletionQueue* notice_queue,
+                                 void* notice_context) {
   const posix::CancellationGuard cancellation_guard;
   const auto notice_target = HandleAccess::get_target(*client_, notice_queue, notice_context);
   INTERLOCK_RETURN_IF_ERROR(notice_target.get_status());
   const Result<HoldResult> hold =
-      detail::acquire_lock({*client_, nullptr, *notice_target, options}, {name, mode});
+      detail::acquire_lock({*client_, nullptr, *notice_target, options}, {name, mode, &range});
   INTERLOCK_RETURN_IF_ERROR(hold.get_status());
   Lock lock;
   lock.session_ = client_->share_session();

@@ -45,7 +45,7 @@ Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view glo
 
   std::vector<LockSpecification> specifications;
   for (const LockDetails& orphan : *orphans) {
-    specifications.push_back({orphan.name, orphan.held_mode.value_or(Mode::NL)});
+    specifications.push_back({orphan.name, orphan.held_mode.value_or(Mode::NL), &orphan.range});
   }
   std::vector<LockId> locks(specifications.size());
   INTERLOCK_RETURN_IF_ERROR(describe_takeover_outcome(
@@ -56,8 +56,8 @@ Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view glo
 
   AdoptedTransaction adopted{*std::move(transaction), {}};
   for (std::size_t index = 0; index < locks.size(); ++index) {
-    adopted.locks.push_back(
-        {std::move((*orphans)[index].name), specifications[index].mode, locks[index]});
+    adopted.locks.push_back({std::move((*orphans)[index].name), specifications[index].mode,
+                             locks[index], std::move((*orphans)[index].range)});
   }
   return adopted;
 }

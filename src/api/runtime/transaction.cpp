@@ -87,10 +87,15 @@ Status Transaction::detach(LockId lock) {
 
 Result<LockId> Transaction::acquire(std::string_view name, Mode mode,
                                     const RequestOptions& options) {
+  return acquire_range(name, {}, mode, options);
+}
+
+Result<LockId> Transaction::acquire_range(std::string_view name, const KeyRange& range, Mode mode,
+                                          const RequestOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
   const Result<HoldResult> hold =
-      detail::acquire_lock(make_request(*state_, options), {name, mode});
+      detail::acquire_lock(make_request(*state_, options), {name, mode, &range});
   return hold.is_ok() ? Result(hold->lock) : hold.get_status();
 }
 
@@ -103,9 +108,15 @@ Status Transaction::acquire_all(std::span<const LockSpecification> specification
 
 Result<HoldResult> Transaction::hold_at_least(std::string_view name, Mode mode,
                                               const RequestOptions& options) {
+  return hold_range_at_least(name, {}, mode, options);
+}
+
+Result<HoldResult> Transaction::hold_range_at_least(std::string_view name, const KeyRange& range,
+                                                    Mode mode, const RequestOptions& options) {
   const posix::CancellationGuard cancellation_guard;
   INTERLOCK_RETURN_IF_ERROR(check_running(state_));
-  return detail::acquire_lock(make_request(*state_, options), {name, mode}, /*reuses_lock=*/true);
+  return detail::acquire_lock(make_request(*state_, options), {name, mode, &range},
+                              /*reuses_lock=*/true);
 }
 
 Result<bool> Transaction::cancel_requests() {

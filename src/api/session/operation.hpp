@@ -99,6 +99,9 @@ enum class OperationType : std::uint8_t {
   find_unwritten_page,   // payload (the previous name) -> UnwrittenPageReply.
   // As request_lock, but it waits for the grant of the session's previous request of either type.
   request_next_lock,
+  // lock, or else transaction; payload (RangeView). Precedes the operation with kRangeFlag that
+  // has the same handle, since a name may fill its payload.
+  stage_range,
 };
 
 // Returns the event that ends a failed operation, or nothing if its type has no events.
@@ -150,6 +153,8 @@ enum OperationFlag : std::uint16_t {
   kTransactionFilterFlag = 1 << 15,
   // Only for taking a result: its elements end with a KeyRange, which layout 5 does not have.
   kRangeResultFlag = kHoldFlag,
+  // Only for a new lock, and for find_lock: see OperationType::stage_range.
+  kRangeFlag = kRevertFlag,
 };
 
 inline constexpr std::uint64_t kSequenceRangeSize = std::uint64_t{1} << 16;
