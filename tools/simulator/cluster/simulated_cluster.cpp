@@ -257,13 +257,12 @@ void SimulatedCluster::collect_output(NodeId node) {
   for (const ProbeRequest& request : nodes_[node].engine->take_probe_requests()) {
     probe_member(node, request.member);
   }
-  // An agent unfences its own node, and never ends an attempt to fence another.
+  // An agent unfences its own node, and fails to fence another.
   for (const AgentRequest& request : nodes_[node].engine->take_agent_requests()) {
-    if (request.node == node) {
-      scheduler_.schedule_after(1ms, [this, node, count = nodes_[node].start_count] {
-        deliver_input(node, count, [node](Engine& engine) { engine.record_agent_result({node}); });
-      });
-    }
+    const AgentResult result{request.node, request.node == node ? 0U : 1U};
+    scheduler_.schedule_after(1ms, [this, node, result, count = nodes_[node].start_count] {
+      deliver_input(node, count, [result](Engine& engine) { engine.record_agent_result(result); });
+    });
   }
   const MembershipAgent& membership = get_engine(node).get_membership();
   if (!is_final(membership.get_state())) {
