@@ -17,7 +17,7 @@ Voter::Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint
 
 void Voter::begin_run(std::uint64_t used_counter) {
   run_.counter = used_counter + 1;
-  voting_version_ = kNoVersion;
+  voting_versions_ = {kNoVersion};
   peer_states_ = {};
   first_answer_time_ = kNever;
   next_peer_request_time_ = {};
@@ -35,7 +35,7 @@ void Voter::run_timers(MonotonicTime now) {
     output_.peer_requests.emplace_back(
         peer, Request{.operation = Operation::announce_run, .ballot = state_.runs[peer]});
     // A peer that has answered is asked again, since its run may have been superseded since.
-    if (voting_version_ == kNoVersion) {
+    if (!has_merged()) {
       output_.peer_requests.emplace_back(
           peer, Request{.operation = Operation::register_run, .voter_id = id_, .ballot = run_});
     }
@@ -44,7 +44,7 @@ void Voter::run_timers(MonotonicTime now) {
 
 void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
   const Ballot& registered_run = reply.state.runs[id_];
-  if (voting_version_ != kNoVersion || registered_run < run_) {
+  if (has_merged() || registered_run < run_) {
     return;
   }
   if (registered_run > run_) {
@@ -52,7 +52,7 @@ void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
     return;
   }
   peer_states_.at(peer_id) = reply.state;
-  merge_stamps(stamps_, reply.stamps);  // They are stored with the merged state.
+  add_stamps(reply.stamps);
   // The state of a run that the other peer knows to be superseded may lack committed changes.
   for (std::uint32_t id = 0; id < kVoterCount; ++id) {
     std::optional<VoterState>& state = peer_states_[id];
@@ -68,7 +68,7 @@ void Voter::receive_peer_reply(std::uint32_t peer_id, const Reply& reply) {
 void Voter::merge_peer_states() {
   const auto peer_count =
       std::ranges::count_if(peer_states_, &std::optional<VoterState>::has_value);
-  if (voting_version_ != kNoVersion || peer_count < (is_confirmed_ ? 1 : 2)) {
+  if (has_merged() || peer_count < (is_confirmed_ ? 1 : 2)) {
     return;
   }
   Acceptor& acceptor = state_.acceptor;
@@ -90,13 +90,17 @@ void Voter::merge_peer_states() {
   state_.runs[id_] = run_;
   is_founded_ = true;
   is_confirmed_ = false;
-  voting_version_ = ++version_;
+  voting_versions_ = {++versions_.state, versions_.stamps};
 }
 
 void Voter::add_fences(const std::vector<MemberId>& targets) {
   for (const MemberId target : targets) {
-    version_ += add_fence(state_.fences, target) ? 1 : 0;
+    versions_.state += add_fence(state_.fences, target) ? 1 : 0;
   }
+}
+
+void Voter::add_stamps(const Stamps& stamps) {
+  versions_.stamps += merge_stamps(stamps_, stamps) ? 1 : 0;
 }
 
 void Voter::receive_request(MonotonicTime now, ClientId client, const Request& request) {
@@ -112,11 +116,11 @@ void Voter::receive_request(MonotonicTime now, ClientId client, const Request& r
       if (!std::exchange(is_founded_, true)) {
         state_.acceptor = {request.ballot, request.ballot, false, request.record};
         add_fences(request.fences);
-        ++version_;
+        ++versions_.state;
       }
       return;
     case Operation::confirm_state:
-      is_confirmed_ = has_state() && voting_version_ == kNoVersion;
+      is_confirmed_ = has_state() && !has_merged();
       return merge_peer_states();
     default:
       if (is_voting()) {
@@ -131,11 +135,11 @@ void Voter::register_run(ClientId client, const Request& request) {
   }
   if (Ballot& run = state_.runs[request.voter_id]; request.ballot > run) {
     run = request.ballot;
-    ++version_;
+    ++versions_.state;
   }
   Reply reply{.state = state_, .stamps = stamps_};
   reply.state.runs[id_] = run_;  // It may be registering too, as after a restart of all voters.
-  reply_after_store(client, std::move(reply));
+  reply_after_store(client, std::move(reply), {versions_.state});
 }
 
 void Voter::answer_client(MonotonicTime now, ClientId client, const Request& request) {
@@ -168,15 +172,16 @@ void Voter::answer_client(MonotonicTime now, ClientId client, const Request& req
   }
   // A refusal waits too, so that its delay tells the client how long the other proposal needs.
   reply.outcome = is_accepted ? Outcome::ok : Outcome::superseded;
-  reply_after_store(client, std::move(reply));
+  reply_after_store(client, std::move(reply), {versions_.state});
 }
 
 void Voter::exchange_stamps(ClientId client, const Request& request, const Stamps& stamps) {
   add_fences(request.fences);
-  version_ += merge_stamps(stamps_, stamps) ? 1 : 0;
+  add_stamps(stamps);
   Reply reply = make_reply(request, state_.acceptor, /*has_record_bytes=*/false);
   reply.stamps = stamps_;
-  reply_after_store(client, std::move(reply));
+  reply_after_store(client, std::move(reply),
+                    {request.fences.empty() ? 0 : versions_.state, versions_.stamps});
 }
 
 void Voter::answer_from_stored_state(ClientId client, const Request& request) {
@@ -202,10 +207,10 @@ bool Voter::apply_proposal(const Request& request) {
   if (request.operation == Operation::accept &&
       (acceptor.is_vote_revoked || request.ballot != acceptor.accepted_ballot)) {
     acceptor = {request.ballot, request.ballot, false, request.record};
-    ++version_;
+    ++versions_.state;
   } else if (request.ballot != acceptor.promise) {
     acceptor.promise = request.ballot;
-    ++version_;
+    ++versions_.state;
   }
   return true;
 }
@@ -219,32 +224,49 @@ Reply Voter::make_reply(const Request& request, const Acceptor& acceptor,
                      has_record_bytes ? record : Record{record.revision}}}};
 }
 
-void Voter::reply_after_store(ClientId client, Reply reply) {
-  if (version_ == stored_version_) {
+void Voter::reply_after_store(ClientId client, Reply reply, Versions versions) {
+  if (is_stored(versions)) {
     output_.replies.emplace_back(client, std::move(reply));
   } else if (deferred_replies_.size() < kMaxDeferredReplyCount) {
-    deferred_replies_.push_back({version_, client, std::move(reply)});
+    deferred_replies_.push_back({versions, client, std::move(reply)});
+  }
+}
+
+void Voter::send_stored_replies() {
+  for (DeferredReply& deferred : std::exchange(deferred_replies_, {})) {
+    reply_after_store(deferred.client, std::move(deferred.reply), deferred.versions);
   }
 }
 
 const VoterState* Voter::begin_store() {
-  if (storing_version_ != stored_version_ || version_ == stored_version_) {
+  if (storing_versions_.state != stored_versions_.state ||
+      versions_.state == stored_versions_.state) {
     return nullptr;
   }
-  storing_version_ = version_;
+  storing_versions_.state = versions_.state;
   storing_state_ = state_;
-  storing_stamps_ = stamps_;
   return &storing_state_;
 }
 
 void Voter::finish_store() {
-  stored_version_ = storing_version_;
+  stored_versions_.state = storing_versions_.state;
   stored_state_ = std::move(storing_state_);
-  for (; !deferred_replies_.empty() && deferred_replies_.front().version <= stored_version_;
-       deferred_replies_.pop_front()) {
-    DeferredReply& deferred = deferred_replies_.front();
-    output_.replies.emplace_back(deferred.client, std::move(deferred.reply));
+  send_stored_replies();
+}
+
+const Stamps* Voter::begin_stamp_store() {
+  if (storing_versions_.stamps != stored_versions_.stamps ||
+      versions_.stamps == stored_versions_.stamps) {
+    return nullptr;
   }
+  storing_versions_.stamps = versions_.stamps;
+  storing_stamps_ = stamps_;
+  return &storing_stamps_;
+}
+
+void Voter::finish_stamp_store() {
+  stored_versions_.stamps = storing_versions_.stamps;
+  send_stored_replies();
 }
 
 }  // namespace interlock::arbiter

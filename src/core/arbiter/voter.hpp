@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 #include <utility>
 
@@ -26,7 +25,7 @@ struct VoterOutput {
 //      superseded. So it may start from an old state or from none.
 //   2. Each reply names the runs that it knows, so an earlier run forms no quorum with it.
 //   3. No reply has a promise, vote, fence or stamp that a crash could undo, except a refusal.
-//   4. A heartbeat never waits for a store.
+//   4. A heartbeat never waits for a store, nor a stamp for one of the state.
 //   5. Without a state it answers no peer, so the loss of two states stops the cluster.
 class Voter {
  public:
@@ -47,11 +46,12 @@ class Voter {
   // Returns the state to store durably, or null. It stays valid, and no other is returned, until
   // finish_store(). A voter whose store fails must stop.
   const VoterState* begin_store();
-  // A part of that state, which is separate because 0.4.0 reads the stored VoterState.
-  const Stamps& get_storing_stamps() const { return storing_stamps_; }
   void finish_store();
+  // The same for the stamps. The two stores may overlap.
+  const Stamps* begin_stamp_store();
+  void finish_stamp_store();
 
-  bool is_voting() const { return voting_version_ <= stored_version_; }
+  bool is_voting() const { return is_stored(voting_versions_); }
   // These two are of the stored state.
   bool has_state() const { return stored_state_.has_value(); }
   std::uint64_t get_revision() const {
@@ -62,8 +62,14 @@ class Voter {
   static constexpr std::uint64_t kNoVersion = UINT64_MAX;
   static constexpr std::size_t kMaxDeferredReplyCount = 1024;
 
+  // Each change of state_ or of stamps_ raises its version.
+  struct Versions {
+    std::uint64_t state = 0;
+    std::uint64_t stamps = 0;
+  };
+
   struct DeferredReply {
-    std::uint64_t version;
+    Versions versions;
     ClientId client;
     Reply reply;
   };
@@ -71,13 +77,19 @@ class Voter {
   void begin_run(std::uint64_t used_counter);
   void merge_peer_states();
   void add_fences(const std::vector<MemberId>& targets);
+  void add_stamps(const Stamps& stamps);
   void answer_client(MonotonicTime now, ClientId client, const Request& request);
   void answer_from_stored_state(ClientId client, const Request& request);
   void exchange_stamps(ClientId client, const Request& request, const Stamps& stamps);
   void register_run(ClientId client, const Request& request);
   bool apply_proposal(const Request& request);
   Reply make_reply(const Request& request, const Acceptor& acceptor, bool has_record_bytes) const;
-  void reply_after_store(ClientId client, Reply reply);
+  bool is_stored(Versions versions) const {
+    return versions.state <= stored_versions_.state && versions.stamps <= stored_versions_.stamps;
+  }
+  bool has_merged() const { return voting_versions_.state != kNoVersion; }
+  void reply_after_store(ClientId client, Reply reply, Versions versions);
+  void send_stored_replies();
 
   const std::uint32_t id_;
   Ballot run_;
@@ -88,17 +100,16 @@ class Voter {
   Stamps stamps_;
   bool is_founded_;
   bool is_confirmed_ = false;
-  // Each change of state_ or stamps_ raises version_.
-  std::uint64_t version_ = 0;
-  std::uint64_t storing_version_ = 0;
-  std::uint64_t stored_version_ = 0;
-  std::uint64_t voting_version_ = kNoVersion;  // The one that has the peers' states.
+  Versions versions_;
+  Versions storing_versions_;
+  Versions stored_versions_;
+  Versions voting_versions_{kNoVersion};  // Those that have the peers' states.
   std::array<std::optional<VoterState>, kVoterCount> peer_states_;  // Of those that stored run_.
   std::array<Slot, kMaxNodeCount> slots_;
   std::array<MonotonicTime, kMaxNodeCount> renewal_times_{};
   // Of this run's first answer. An earlier run may have accepted heartbeats until then.
   MonotonicTime first_answer_time_ = kNever;
-  std::deque<DeferredReply> deferred_replies_;
+  std::vector<DeferredReply> deferred_replies_;
   MonotonicTime next_peer_request_time_;
   VoterOutput output_;
 };

@@ -41,6 +41,34 @@ std::string format_metrics(const VoterStatus& status) {
   return writer.take_text();
 }
 
+// Runs one store at a time, each on a thread of its own, and wakes the thread of `links` after it.
+class BackgroundStore {
+ public:
+  explicit BackgroundStore(LinkSet& links) : links_(links) {}
+
+  void start_store(std::function<Status()> store) {
+    has_ended_ = false;
+    start_time_ = read_clock();
+    result_ = std::async(std::launch::async, [this, run_store = std::move(store)] {
+      Status status = run_store();
+      has_ended_ = true;
+      links_.wake_thread();
+      return status;
+    });
+  }
+
+  std::optional<Status> take_result() {
+    return result_.valid() && has_ended_ ? std::optional(result_.get()) : std::nullopt;
+  }
+  Duration get_age() const { return result_.valid() ? read_clock() - start_time_ : Duration(); }
+
+ private:
+  LinkSet& links_;
+  MonotonicTime start_time_;
+  std::atomic<bool> has_ended_ = false;
+  std::future<Status> result_;
+};
+
 class VoterService final : private transport::PollHandler {
  public:
   VoterService(const ClusterConfig& config, std::uint32_t id, posix::FileDescriptor listener,
@@ -50,8 +78,7 @@ class VoterService final : private transport::PollHandler {
         logger_(logger),
         state_file_(config, id),
         stamp_file_(config.voters[id].state_file, config.cluster_id),
-        // The stamps end with the state, so that a reset accepts an older storage.
-        voter_(id, state, generate_token(), state ? stamp_file_.load_stamps() : arbiter::Stamps()),
+        voter_(id, state, generate_token(), stamp_file_.load_stamps()),
         links_(config, std::bind_front(&VoterService::receive_peer_frame, this), id),
         listener_(std::move(listener), {.cluster_id = config.cluster_id, .voter_id = id},
                   links_.get_poller(), links_.get_tls(), logger,
@@ -60,7 +87,7 @@ class VoterService final : private transport::PollHandler {
   Status serve_clients(int stop_descriptor) {
     links_.get_poller().add(stop_descriptor, EPOLLIN, *this);
     while (!is_stopping_) {
-      INTERLOCK_RETURN_IF_ERROR(advance_store());
+      INTERLOCK_RETURN_IF_ERROR(advance_stores());
       const MonotonicTime now = read_clock();
       voter_.run_timers(now);
       const arbiter::VoterOutput output = voter_.take_output();
@@ -111,33 +138,21 @@ class VoterService final : private transport::PollHandler {
     }
   }
 
-  // Writes only the files whose content has changed.
-  Status store_files(std::string state, arbiter::Stamps stamps) {
-    if (stamps != written_stamps_) {
-      INTERLOCK_RETURN_IF_ERROR(stamp_file_.store_stamps(stamps, /*is_durable=*/true));
-      written_stamps_ = std::move(stamps);
-    }
-    if (state != written_state_) {
-      INTERLOCK_RETURN_IF_ERROR(state_file_.store_state(state));
-      written_state_ = std::move(state);
-    }
-    return {};
-  }
-
-  Status advance_store() {
-    if (store_.valid() && has_store_ended_) {
-      INTERLOCK_RETURN_IF_ERROR(store_.get());
+  Status advance_stores() {
+    if (const std::optional<Status> status = state_store_.take_result()) {
+      INTERLOCK_RETURN_IF_ERROR(*status);
       voter_.finish_store();
     }
+    if (const std::optional<Status> status = stamp_store_.take_result()) {
+      INTERLOCK_RETURN_IF_ERROR(*status);
+      voter_.finish_stamp_store();
+    }
     if (const arbiter::VoterState* state = voter_.begin_store()) {
-      has_store_ended_ = false;
-      store_start_time_ = read_clock();
-      store_ = std::async(std::launch::async, [this, state] {
-        Status status = store_files(encode(*state), voter_.get_storing_stamps());
-        has_store_ended_ = true;
-        links_.wake_thread();
-        return status;
-      });
+      state_store_.start_store([this, state] { return state_file_.store_state(encode(*state)); });
+    }
+    if (const arbiter::Stamps* stamps = voter_.begin_stamp_store()) {
+      stamp_store_.start_store(
+          [this, stamps] { return stamp_file_.store_stamps(*stamps, /*is_durable=*/true); });
     }
     return {};
   }
@@ -148,7 +163,7 @@ class VoterService final : private transport::PollHandler {
                        .has_state = voter_.has_state(),
                        .revision = voter_.get_revision(),
                        .client_count = static_cast<std::uint32_t>(listener_.get_client_count()),
-                       .store_age = store_.valid() ? read_clock() - store_start_time_ : Duration()};
+                       .store_age = std::max(state_store_.get_age(), stamp_store_.get_age())};
     for (std::uint32_t peer = 0; peer < kVoterCount; ++peer) {
       if (peer != id_ && !links_.get_link(peer).get_failure().is_ok()) {
         status.unreachable_peers |= 1 << peer;
@@ -191,10 +206,7 @@ class VoterService final : private transport::PollHandler {
   const std::uint32_t id_;
   spdlog::logger& logger_;
   const VoterStateFile state_file_;
-  // Only the thread of a store uses the next three.
   StampFile stamp_file_;
-  std::optional<arbiter::Stamps> written_stamps_;
-  std::string written_state_;
   arbiter::Voter voter_;
   LinkSet links_;
   VoterListener listener_;
@@ -203,9 +215,9 @@ class VoterService final : private transport::PollHandler {
   MonotonicTime next_key_refresh_time_;
   mutable std::mutex status_mutex_;
   VoterStatus reported_status_;
-  MonotonicTime store_start_time_;
-  std::atomic<bool> has_store_ended_ = false;
-  std::future<Status> store_;  // Last, since its destructor waits for the thread.
+  // Last, since their destructors wait for their threads.
+  BackgroundStore state_store_{links_};
+  BackgroundStore stamp_store_{links_};
 };
 
 Result<std::optional<arbiter::VoterState>> load_voter_state(const ClusterConfig& config,
@@ -219,6 +231,9 @@ Result<std::optional<arbiter::VoterState>> load_voter_state(const ClusterConfig&
   logger.warn("{} is {}; this voter waits for both others, or for `interlock format`",
               escape_bytes(config.voters[id].state_file.native()),
               content->is_damaged ? "damaged" : "missing");
+  // The stamps end with the state, so that a reset of the voters accepts an older storage.
+  INTERLOCK_RETURN_IF_ERROR(StampFile(config.voters[id].state_file, config.cluster_id)
+                                .store_stamps({}, /*is_durable=*/true));
   return std::optional<arbiter::VoterState>();
 }
 

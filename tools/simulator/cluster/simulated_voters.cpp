@@ -174,6 +174,11 @@ void SimulatedVoters::collect_voter_output(const ProcessPointer& process) {
   if (const arbiter::VoterState* state = voter.begin_store()) {
     store_state(process, *state);
   }
+  if (const arbiter::Stamps* stamps = voter.begin_stamp_store()) {
+    run_store(
+        process, [copy = *stamps](StoredFiles& files) { files.stamps = copy; },
+        &arbiter::Voter::finish_stamp_store);
+  }
   // The voter's deadline moves to an earlier time only within a call.
   if (!std::exchange(process->has_timer, true)) {
     scheduler_.schedule_after(voter.get_next_deadline() - read_clock(*process) + 1ms,
@@ -185,21 +190,25 @@ void SimulatedVoters::collect_voter_output(const ProcessPointer& process) {
 }
 
 void SimulatedVoters::store_state(const ProcessPointer& process, const arbiter::VoterState& state) {
+  INTERLOCK_TRACE(scheduler_, "voter {} stores {}", process->id, format_state(state));
+  const auto write_state = [bytes = encode(state)](StoredFiles& files) {
+    files.state = arbiter::decode_voter_state(bytes);
+  };
+  run_store(process, write_state, &arbiter::Voter::finish_store);
+}
+
+void SimulatedVoters::run_store(const ProcessPointer& process,
+                                const std::function<void(StoredFiles&)>& write_file,
+                                const std::function<void(arbiter::Voter&)>& finish_store) {
   const Duration duration = random_.draw_duration({}, options_.max_store_duration);
-  scheduler_.schedule_after(
-      random_.draw_duration({}, duration),
-      [this, process, bytes = encode(state), stamps = process->voter.value().get_storing_stamps()] {
-        if (process->voter) {
-          const arbiter::VoterState stored_state = arbiter::decode_voter_state(bytes);
-          process->files =
-              hosts_[process->id].old_files.emplace_back(StoredFiles{stored_state, stamps});
-          INTERLOCK_TRACE(scheduler_, "voter {} stores {}", process->id,
-                          format_state(stored_state));
-        }
-      });
-  scheduler_.schedule_after(duration, [this, process] {
-    deliver_input(process, [](arbiter::Voter& voter) { voter.finish_store(); });
+  scheduler_.schedule_after(random_.draw_duration({}, duration), [this, process, write_file] {
+    if (process->voter) {
+      write_file(process->files);
+      hosts_[process->id].old_files.push_back(process->files);
+    }
   });
+  scheduler_.schedule_after(
+      duration, [this, process, finish_store] { deliver_input(process, finish_store); });
 }
 
 void SimulatedVoters::send_reply(VoterId id, ClientId receiver, const arbiter::Reply& reply) {

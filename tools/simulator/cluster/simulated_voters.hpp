@@ -118,6 +118,8 @@ class SimulatedVoters {
   void deliver_input(const ProcessPointer& process, std::function<void(arbiter::Voter&)> input);
   void collect_voter_output(const ProcessPointer& process);
   void store_state(const ProcessPointer& process, const arbiter::VoterState& state);
+  void run_store(const ProcessPointer& process, const std::function<void(StoredFiles&)>& write_file,
+                 const std::function<void(arbiter::Voter&)>& finish_store);
   void send_reply(VoterId id, ClientId receiver, const arbiter::Reply& reply);
   void collect_client_output(ClientId id);
   MonotonicTime read_clock(const Process& process) const;

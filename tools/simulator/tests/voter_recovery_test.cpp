@@ -40,5 +40,27 @@ TEST(VoterRecoveryTest, RecordBelowPromiseIsNoVote) {
   EXPECT_TRUE(is_read_in_one_round({}, {}, accepted));
 }
 
+// A peer's start makes both other voters store their states, so every quorum would wait.
+TEST(VoterRecoveryTest, StampWaitsOnlyForItsOwnStore) {
+  Voter voter(0, make_state({}), kRun.token);
+  for (const std::uint32_t peer : {1, 2}) {
+    voter.receive_peer_reply(peer, {.state = {std::vector(kVoterCount, kRun)}});
+  }
+  voter.begin_store();
+  voter.finish_store();
+  voter.receive_request({}, 1,
+                        {.operation = Operation::register_run, .voter_id = 1, .ballot = {2}});
+  ASSERT_NE(voter.begin_store(), nullptr);
+
+  const Stamps stamps{{make_member_id(0, 1), 1}};
+  voter.receive_request({}, 0, {.stamps = stamps});
+  EXPECT_TRUE(voter.take_output().replies.empty());
+  ASSERT_NE(voter.begin_stamp_store(), nullptr);
+  voter.finish_stamp_store();
+  const VoterOutput output = voter.take_output();
+  ASSERT_EQ(output.replies.size(), 1);
+  EXPECT_EQ(output.replies[0].second.stamps, stamps);
+}
+
 }  // namespace
 }  // namespace interlock::arbiter
