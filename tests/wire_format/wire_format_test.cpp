@@ -127,10 +127,14 @@ class SampleBuilder {
       fill_value(value.emplace());
     } else if constexpr (kIsInstance<Type, std::vector>) {
       fill_value(value.emplace_back());
-      EXPECT_EQ(last_added_version_, 0U) << "an element with an AddedField has no size";
+      EXPECT_LE(last_added_version_, enclosing_version_)
+          << "an element with an AddedField has no size";
     } else if constexpr (codec_detail::Added<Type>) {
       if (Type::kAddedInVersion <= version_) {
+        const std::uint32_t outer_version =
+            std::exchange(enclosing_version_, Type::kAddedInVersion);
         fill_value(value.value);
+        enclosing_version_ = outer_version;
       }
       last_added_version_ = Type::kAddedInVersion;
     } else if constexpr (!std::is_same_v<Type, UnknownFields>) {
@@ -160,6 +164,7 @@ class SampleBuilder {
   std::uint32_t version_;
   bool is_message_ = false;
   std::uint32_t last_added_version_ = 0;
+  std::uint32_t enclosing_version_ = 0;  // Of the AddedField that is being filled.
   std::uint32_t last_number_ = 0;
   std::set<std::string> aggregate_names_;
 };
