@@ -7,6 +7,7 @@
 #include "deadlock/messages.hpp"
 #include "fuzzer.hpp"
 #include "protocol/blocking_probe_messages.hpp"
+#include "protocol/direct_grant_messages.hpp"
 #include "protocol/handover_messages.hpp"
 #include "protocol/lock_messages.hpp"
 #include "protocol/persistent_lock_messages.hpp"
@@ -42,11 +43,12 @@ class MessageForger {
       DepartedRecordsCompleteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
       LockChangeRequest, ClaimRequest, KeeperQuery, KeeperReply, BarrierRequest, BarrierReply,
       ResourceQuery, OwnerQuery, LockQueryReport, BlockingProbe, BlockingProbeReply,
-      ConversionAlert, deadlock::RoundRequest, deadlock::WaitQuery, deadlock::WaitReport,
-      deadlock::HoldQuery, deadlock::HoldReport, deadlock::ConfirmationQuery,
-      deadlock::ConfirmationReport, deadlock::CancelCommand, deadlock::CancelReport,
-      deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
-      deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
+      SuccessorMessage, DirectGrantMessage, DirectGrantSentMessage, DirectGrantAcceptedMessage,
+      DirectGrantRecallMessage, DirectGrantRecalledMessage, ConversionAlert, deadlock::RoundRequest,
+      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
+      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
+      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
+      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
       deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery>;
   static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
 

@@ -13,6 +13,7 @@ interlock_add_component(simulator
           cluster/simulated_log_area.cpp cluster/simulated_network.cpp
           scenario/checked_cluster.cpp scenario/client.cpp scenario/event_recorder.cpp
           scenario/fault_injector.cpp scenario/orphan_resolver.cpp scenario/page_workload.cpp
+          scenario/handoff_fault_schedule.cpp
           scenario/lockspace_client.cpp scenario/lockspace_schedule.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
@@ -36,7 +37,8 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/second_failure_test.cpp tests/value_block_test.cpp
                    tests/compatible_request_test.cpp tests/submission_order_test.cpp
                    tests/release_visibility_test.cpp tests/blocking_notice_test.cpp
-                   tests/behind_writes_test.cpp tests/shard_change_test.cpp
+                   tests/behind_writes_test.cpp tests/direct_grant_test.cpp
+                   tests/shard_change_test.cpp
                    tests/pending_fence_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp LIBRARIES interlock_simulator)

@@ -2,6 +2,7 @@
 
 #include "membership/testing/later_version.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
+#include "simulator/scenario/handoff_fault_schedule.hpp"
 #include "simulator/scenario/lockspace_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
@@ -96,6 +97,10 @@ VoterOptions make_voter_options(const ClusterOptions& options) {
           .max_clock_drift_ppm = options.max_clock_drift_ppm};
 }
 
+bool is_handoff_seed(std::uint64_t seed) {
+  return seed >= kFirstHandoffSeed && seed < kFirstRangeSeed;
+}
+
 void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgrade_schedule,
                   std::uint64_t seed, Duration network_delay, bool is_extended,
                   bool has_planned_changes) {
@@ -108,11 +113,17 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
                             seed >= kFirstRangeSeed && (!has_lockspaces || seed % 3 == 0));
   if (has_lockspaces) {
     lockspace_schedule.add_names(profile);
+  } else if (is_handoff_seed(seed)) {
+    concentrate_workload(random, profile);
   }
   Workload workload(cluster, client, random, std::move(profile));
   RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
   FaultSchedule schedule(cluster, injector, workload, random, is_extended, has_planned_changes);
+  std::optional<HandoffFaultSchedule> handoff_schedule;
+  if (is_handoff_seed(seed)) {
+    handoff_schedule.emplace(cluster, injector, schedule, random);
+  }
 
   for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
     if (node == 0 || random.draw_chance(92)) {
@@ -142,16 +153,19 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const bool has_planned_changes = seed >= kFirstRangeSeed
+  const bool has_planned_changes = seed >= kFirstHandoffSeed
                                        ? seed % 4 == 1
                                        : seed >= kFirstHandoverSeed && seed < kFirstVoterSeed;
   const bool is_extended = seed >= kFirstExtendedSeed && !has_planned_changes &&
                            (seed < kFirstVoterSeed || seed % 4 == 0);
   ClusterOptions options = draw_cluster_options(random);
+  if (is_handoff_seed(seed)) {
+    options.node_count = std::max<NodeId>(options.node_count, 4);
+  }
   if (is_extended) {
     randomize_timing(random, options);
   }
-  if (seed >= kFirstVoterSeed && seed < kFirstRangeSeed) {
+  if (seed >= kFirstVoterSeed && seed < kFirstHandoffSeed) {
     options.voters = make_voter_options(options);
   }
   UpgradeSchedule upgrade_schedule(seed);

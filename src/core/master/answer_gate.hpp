@@ -19,11 +19,16 @@ class AnswerGate {
  public:
   explicit AnswerGate(NodeContext& context) : context_(context) {}
 
+  // For `is_held`, see Outbox::send_held().
   template <typename Message>
-  void send(MemberId owner, const Message& message) {
+  void send(MemberId owner, const Message& message, bool is_held = false) {
+    if (!context_.view.contains(owner)) {
+      return;
+    }
     if (is_open()) [[likely]] {
-      context_.send(owner, message);
-    } else if (context_.view.contains(owner)) {
+      is_held ? context_.outbox.send_held(get_node(owner), message)
+              : context_.outbox.send(get_node(owner), message);
+    } else {
       ByteQueue frame;
       context_.outbox.append_message(frame, message);
       hold_frames(owner, frame.get_bytes());

@@ -6,12 +6,12 @@ namespace interlock {
 // A deferred request awaits the answer to a recall, which a suspended owner would buffer.
 bool Master::can_move_resource(PoolIndex resource_index, NodeMask excluded_nodes) const {
   const Resource& resource = resources_[resource_index];
-  bool can_move = !resource.is_restricted() && !resource.is_serving;
+  bool can_move = !resource.is_restricted() && !resource.is_serving && !resource.has_chain;
   queues_.visit_locks(resource.queues, [&](PoolIndex lock) {
     const MasterLock& record = queues_.get_lock(lock);
     can_move &= context_.view.contains(record.owner) &&
                 (excluded_nodes & get_node_bit(get_node(record.owner))) == 0 &&
-                (record.request == 0 || queues_.is_queued(lock));
+                (record.request == 0 || queues_.is_queued(lock)) && !is_unreported_sender(lock);
   });
   return can_move;
 }

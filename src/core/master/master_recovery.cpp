@@ -32,6 +32,8 @@ void Master::clear() {
   submission_orders_.clear();
   serving_resources_.clear();
   deferred_acknowledgements_.clear();
+  chains_.clear();
+  unreported_senders_.clear();
 }
 
 PoolIndex Master::create_restricted_resource(const HashedName& name, bool is_frozen,
@@ -181,6 +183,16 @@ void Master::invalidate_departed_write(PoolIndex lock) {
 }
 
 void Master::update_departed_lock(PoolIndex lock) {
+  const PoolIndex resource = queues_.get_lock(lock).resource;
+  if (resources_[resource].has_chain) {
+    return invalidate_departed_write(lock);  // The rest follows in try_end_recall().
+  }
+  reduce_departed_lock(lock);
+  serve_requests(resource);
+  finish_operation(resource);
+}
+
+void Master::reduce_departed_lock(PoolIndex lock) {
   const MasterLock record = queues_.get_lock(lock);
   INTERLOCK_CHECK(!context_.view.contains(record.owner), "lock={} belongs to a member", lock);
   QueueHeads& heads = resources_[record.resource].queues;
@@ -195,8 +207,6 @@ void Master::update_departed_lock(PoolIndex lock) {
     queues_.set_held_mode(heads, lock, *record.held_mode);
     queues_.get_lock(lock).is_upper_bound = true;
   }
-  serve_requests(record.resource);
-  finish_operation(record.resource);
 }
 
 void Master::release_retained_locks(PoolIndex resource, MemberId owner) {

@@ -94,6 +94,9 @@ class Outbox {
     pending_nodes_ = pending_nodes;
     held_nodes_ |= get_node_bit(node);
   }
+  // The driver sends the pending bytes of `node` ahead of those of other nodes.
+  void prioritize_node(NodeId node) { prioritized_nodes_ |= get_node_bit(node); }
+  NodeMask get_prioritized_nodes() const { return prioritized_nodes_; }
   NodeMask get_held_nodes() const { return held_nodes_; }
   void stop_holding(NodeMask nodes) { pending_nodes_ |= held_nodes_ & nodes; }
   // Stops holding the messages that were already held at the previous call.
@@ -163,6 +166,7 @@ class Outbox {
 
   void reset_state(NodeId node) {
     pending_nodes_ &= ~get_node_bit(node);
+    prioritized_nodes_ &= ~get_node_bit(node);
     held_nodes_ &= ~get_node_bit(node);
     aged_nodes_ &= ~get_node_bit(node);
   }
@@ -170,6 +174,7 @@ class Outbox {
   std::array<Buffer, kMaxNodeCount> buffers_;
   ByteQueue taken_bytes_;
   NodeMask pending_nodes_ = 0;
+  NodeMask prioritized_nodes_ = 0;
   NodeMask held_nodes_ = 0;
   NodeMask aged_nodes_ = 0;
   NodeMask addressed_nodes_ = 0;

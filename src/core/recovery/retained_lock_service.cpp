@@ -19,7 +19,7 @@ bool RetainedLockService::can_answer_query() const {
          (queries_.front().second.epoch != context_.view.epoch ||
           reports_.is_expired(queries_.front().second.owner)) &&
          reports_.have_serving_members_reported() && !takeover_.has_background_work() &&
-         !retained_locks_.has_background_work();
+         !retained_locks_.has_background_work() && !master_.has_recalled_chain();
 }
 
 bool RetainedLockService::can_check_requests() const {

@@ -71,13 +71,18 @@ class OrderChecker : public Checker {
   }
 
   // Whether `request` may have reached a demoted node while that was still the master. `earlier`
-  // had then reached only the successor.
+  // had then reached only the successor, which awaits no demoted requester.
   bool may_precede_handover(const Lock& lock, const Request& request,
                             const Request& earlier) const {
-    return request.epoch < lock.owner->demotion_epoch &&
-           !(earlier.queued_event && earlier.queued_event->step < request.submitted.step) &&
-           request.submitted.time <=
-               lock.owner->demotion_time + model_.get_max_true_duration(kMaxHandoverTime);
+    const auto may_have_answered = [&](const auto& entry) {
+      const Member& master = entry.second;
+      return (&master == lock.owner || lock.owner->is_demoted) &&
+             request.epoch < master.demotion_epoch &&
+             request.submitted.time <=
+                 master.demotion_time + model_.get_max_true_duration(kMaxHandoverTime);
+    };
+    return !(earlier.queued_event && earlier.queued_event->step < request.submitted.step) &&
+           std::ranges::any_of(model_.members, may_have_answered);
   }
 
   // A `queued` event also binds an evicted node, which delivers grants until its lease expires.

@@ -88,4 +88,23 @@ WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duratio
   return profile;
 }
 
+void concentrate_workload(Random& random, WorkloadProfile& profile) {
+  constexpr std::array<std::array<std::uint32_t, kModes.size()>, 4> kHotModeMixes{
+      {{0, 0, 0, 0, 0, 1}, {1, 1, 1, 1, 1, 30}, {0, 0, 0, 1, 0, 3}, {5, 0, 0, 1, 0, 4}}};
+  profile.names.resize(std::min<std::size_t>(profile.names.size(), random.draw_choice({1, 1, 2})));
+  for (NameProfile& name : profile.names) {
+    name.mode_weights = random.draw_element(kHotModeMixes);
+  }
+  profile.session_count = random.draw_choice({4U, 8U, 20U, 40U});
+  profile.affinity_percent = 0;
+  profile.concurrency_percent = random.draw_choice({0U, 0U, 1U, 5U});
+  profile.no_wait_percent = random.draw_choice({0U, 0U, 10U});
+  profile.timeout_percent = random.draw_choice({0U, 0U, 10U});
+  profile.persistent_percent = random.draw_choice({0U, 0U, 2U});
+  profile.burst_interval /= random.draw_choice({1, 4, 16});
+  profile.idle_interval = random.draw_choice({200us, 1000us});
+  profile.operation_weights[static_cast<std::size_t>(Operation::end_transaction)] =
+      random.draw_choice({30, 300});
+}
+
 }  // namespace interlock::simulator

@@ -73,5 +73,7 @@ struct WorkloadProfile {
 
 WorkloadProfile draw_workload_profile(Random& random, NodeId node_count, Duration network_delay,
                                       bool has_ranges = false);
+// Turns `profile` into long queues of short EX locks.
+void concentrate_workload(Random& random, WorkloadProfile& profile);
 
 }  // namespace interlock::simulator

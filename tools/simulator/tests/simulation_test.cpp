@@ -137,6 +137,12 @@ TEST(SimulationTest, KeepsEveryPromiseOnLockspaceSeeds) {
   verify_seeds(kFirstLockspaceSeed, 300, kRequiredLockspaceCoverage);
 }
 
+TEST(SimulationTest, KeepsEveryPromiseOnHandoffSeeds) {
+  verify_seeds(kFirstHandoffSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 25,
+               {{"engine", {"accepted_direct_grant", "direct_grant_recall"}},
+                {"fault", {"interrupted_handoff"}}});
+}
+
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
   std::size_t previous_digest = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
