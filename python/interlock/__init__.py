@@ -24,6 +24,7 @@ from interlock.errors import (
     UnacknowledgedError,
     UnsupportedError,
 )
+from interlock.key_range import KeyRange
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
@@ -41,6 +42,7 @@ __all__ = [
     "FencedError",
     "FencedNotice",
     "InterlockError",
+    "KeyRange",
     "Location",
     "Lock",
     "LockDetails",

@@ -12,6 +12,7 @@ from interlock.core.protocol import NoticeState
 from interlock.core.query_calls import LockDetails
 from interlock.core.state import NO_OWNER
 from interlock.interrupts import protect_entry
+from interlock.key_range import KeyRange
 from interlock.locks import BlockingNotice, Lock
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
@@ -58,29 +59,32 @@ class Client:
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,
-                     fail_if_retained: bool = False, owned: bool = True) -> Lock:
+                     fail_if_retained: bool = False, owned: bool = True,
+                     key_range: KeyRange | None = None) -> Lock:
         """Requests a lock outside any transaction, and returns at once."""
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
                                        awaits_grant=False)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None, persistent: bool = False,
-                fail_if_retained: bool = False, owned: bool = True) -> Lock:
+                fail_if_retained: bool = False, owned: bool = True,
+                key_range: KeyRange | None = None) -> Lock:
         """Blocks until a lock outside any transaction is granted. `timeout` is in seconds.
 
         Deadlock detection takes the calling thread to keep the lock while it waits for another.
         Pass owned=False for a lock that another thread releases, such as a cached one.
         """
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
                                        awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
-    def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+    def adopt_orphan(self, name: str | bytes, mode: Mode | str, *,
+                     key_range: KeyRange | None = None) -> Lock:
         """Takes over an orphan, outside any transaction, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None,
+        call = lock_calls.request_lock(name, Request.create_adoption(mode, key_range), None,
                                        self._connection.get_owner(), awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 

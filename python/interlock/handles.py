@@ -27,6 +27,7 @@ class LockHandle(Generic[ConnectionType]):
     def __init__(self, connection: ConnectionType, state: LockState) -> None:
         self.id = state.id
         self.name = state.name
+        self.key_range = state.key_range
         self._connection = connection
         self._state = state
         state.find_handle = weakref.ref(self)

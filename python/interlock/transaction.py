@@ -8,6 +8,7 @@ from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
 from interlock.handles import TransactionHandle
 from interlock.interrupts import protect_entry
+from interlock.key_range import KeyRange
 from interlock.locks import Lock
 from interlock.modes import Mode
 
@@ -42,32 +43,36 @@ class Transaction(TransactionHandle[Connection]):
 
     def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                      timeout: float | None = None, persistent: bool = False,
-                     fail_if_retained: bool = False) -> Lock:
+                     fail_if_retained: bool = False,
+                     key_range: KeyRange | None = None) -> Lock:
         """Requests a new lock, and returns at once."""
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, self._state, awaits_grant=False)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                 timeout: float | None = None, persistent: bool = False,
-                fail_if_retained: bool = False) -> Lock:
+                fail_if_retained: bool = False,
+                key_range: KeyRange | None = None) -> Lock:
         """Blocks until a new lock is granted. `timeout` is in seconds."""
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, self._state, awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 
     def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None, persistent: bool = False,
-                      fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
+                      fail_if_retained: bool = False,
+                      key_range: KeyRange | None = None) -> tuple[Lock, Mode | None]:
         """Reuses or converts the transaction's lock on `name`. Returns it and its prior mode."""
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.hold_at_least(name, request, self._state)
         return self._connection.create_handle(
             call, lambda connection, hold: (Lock._get_handle(connection, hold[0]), hold[1]))
 
-    def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
+    def adopt_orphan(self, name: str | bytes, mode: Mode | str, *,
+                     key_range: KeyRange | None = None) -> Lock:
         """Takes over an orphan, by preference one of this ID, or raises ConflictError."""
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
+        call = lock_calls.request_lock(name, Request.create_adoption(mode, key_range), self._state,
                                        awaits_grant=True)
         return self._connection.create_handle(call, Lock._get_handle)
 

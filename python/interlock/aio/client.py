@@ -15,6 +15,7 @@ from interlock.core.lock_calls import Request
 from interlock.core.prepared_calls import PreparedTransaction
 from interlock.core.query_calls import LockDetails
 from interlock.core.state import NO_OWNER
+from interlock.key_range import KeyRange
 from interlock.modes import Mode
 from interlock.notices import AbortNotice, FencedNotice
 
@@ -45,8 +46,9 @@ class Client:
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                            timeout: float | None = None, persistent: bool = False,
-                           fail_if_retained: bool = False, owned: bool = True) -> Lock:
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+                           fail_if_retained: bool = False, owned: bool = True,
+                           key_range: KeyRange | None = None) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
                                        awaits_grant=False)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
@@ -54,16 +56,18 @@ class Client:
     @allow_async_with
     async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None, persistent: bool = False,
-                      fail_if_retained: bool = False, owned: bool = True) -> Lock:
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+                      fail_if_retained: bool = False, owned: bool = True,
+                      key_range: KeyRange | None = None) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, None, self._get_owner(owned),
                                        awaits_grant=True)
         lock = await self._connection.run_call(call)
         return Lock._get_handle(self._connection, lock)
 
     @allow_async_with
-    async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), None,
+    async def adopt_orphan(self, name: str | bytes, mode: Mode | str, *,
+                           key_range: KeyRange | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request.create_adoption(mode, key_range), None,
                                        self._connection.get_owner(), awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 

@@ -9,6 +9,7 @@ from interlock.core import client_calls, lock_calls, prepared_calls
 from interlock.core.lock_calls import Request
 from interlock.core.resp import Argument
 from interlock.handles import TransactionHandle
+from interlock.key_range import KeyRange
 from interlock.modes import Mode
 
 
@@ -32,30 +33,34 @@ class Transaction(TransactionHandle[Connection]):
     @allow_async_with
     async def request_lock(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                            timeout: float | None = None, persistent: bool = False,
-                           fail_if_retained: bool = False) -> Lock:
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+                           fail_if_retained: bool = False,
+                           key_range: KeyRange | None = None) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, self._state, awaits_grant=False)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     @allow_async_with
     async def acquire(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                       timeout: float | None = None, persistent: bool = False,
-                      fail_if_retained: bool = False) -> Lock:
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+                      fail_if_retained: bool = False,
+                      key_range: KeyRange | None = None) -> Lock:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         call = lock_calls.request_lock(name, request, self._state, awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 
     async def hold_at_least(self, name: str | bytes, mode: Mode | str, *, no_wait: bool = False,
                             timeout: float | None = None, persistent: bool = False,
-                            fail_if_retained: bool = False) -> tuple[Lock, Mode | None]:
-        request = Request(mode, no_wait, timeout, persistent, fail_if_retained)
+                            fail_if_retained: bool = False,
+                            key_range: KeyRange | None = None) -> tuple[Lock, Mode | None]:
+        request = Request(mode, no_wait, timeout, persistent, fail_if_retained, key_range)
         state, prior_mode = await self._connection.run_call(lock_calls.hold_at_least(
             name, request, self._state))
         return Lock._get_handle(self._connection, state), prior_mode
 
     @allow_async_with
-    async def adopt_orphan(self, name: str | bytes, mode: Mode | str) -> Lock:
-        call = lock_calls.request_lock(name, Request.create_adoption(mode), self._state,
+    async def adopt_orphan(self, name: str | bytes, mode: Mode | str, *,
+                           key_range: KeyRange | None = None) -> Lock:
+        call = lock_calls.request_lock(name, Request.create_adoption(mode, key_range), self._state,
                                        awaits_grant=True)
         return Lock._get_handle(self._connection, await self._connection.run_call(call))
 

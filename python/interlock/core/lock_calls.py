@@ -39,6 +39,7 @@ from interlock.core.state import (
     TransactionState,
 )
 from interlock.errors import CommandError, InterlockError, LockTimeoutError, UnacknowledgedError
+from interlock.key_range import KeyRange, encode_range
 from interlock.modes import Mode, intersect_modes, is_at_least, parse_optional_mode
 
 # Seconds by which the node's answer may be late. A node that is paused reports no timeout.
@@ -59,12 +60,13 @@ class Request(NamedTuple):
     timeout: float | None
     persistent: bool
     fail_if_retained: bool
+    key_range: KeyRange | None = None
     adopt_orphan: bool = False
 
     @classmethod
-    def create_adoption(cls, mode: Mode | str) -> "Request":
+    def create_adoption(cls, mode: Mode | str, key_range: KeyRange | None) -> "Request":
         return cls(mode, no_wait=False, timeout=None, persistent=False, fail_if_retained=False,
-                   adopt_orphan=True)
+                   key_range=key_range, adopt_orphan=True)
 
     def parse_mode(self) -> Mode:
         try:
@@ -82,6 +84,8 @@ class Request(NamedTuple):
                 raise ValueError(
                     f"timeout must be a finite, non-negative number, got {self.timeout}")
             arguments += ["TIMEOUT", math.ceil(self.timeout * 1000)]
+        if self.key_range is not None:
+            arguments += encode_range(self.key_range)
         return arguments
 
     def get_call_timeout(self) -> float | None:
@@ -98,7 +102,7 @@ class _LockAcquisition:
 
     def __init__(self, name: str | bytes, request: Request, transaction: TransactionState | None,
                  owner: int, awaits_grant: bool) -> None:
-        self._name, self._transaction = name, transaction
+        self._name, self._key_range, self._transaction = name, request.key_range, transaction
         self._owner, self._awaits_grant = owner, awaits_grant
         self._sent_owner = owner if awaits_grant else NO_OWNER
         self._is_adoption = request.adopt_orphan
@@ -112,7 +116,8 @@ class _LockAcquisition:
             if not transaction.has_undelivered_adoption():
                 transaction.adoptions.clear()
             transaction.adoptions[call.delivery] = None
-        lock = yield from send_request(protocol, transaction, self._name, self._command,
+        lock = yield from send_request(protocol, transaction, self._name, self._key_range,
+                                       self._command,
                                        functools.partial(self._add_requested_lock, protocol, call))
         if self._awaits_grant:
             yield from await_grant(protocol, lock)
@@ -133,7 +138,7 @@ class _LockAcquisition:
                      if self._is_adoption else prepare_undo(lock, release_lock))
 
     def _create_lock(self, lock_id: int, request: RequestState, mode: Mode | None) -> LockState:
-        lock = LockState(lock_id, self._name, self._transaction, request, mode)
+        lock = LockState(lock_id, self._name, self._transaction, request, mode, self._key_range)
         lock.owner, lock.sent_owner = self._owner, self._sent_owner
         return lock
 
@@ -219,17 +224,19 @@ def hold_at_least(name: str | bytes, request: Request,
                 lock.rollback_modes[savepoint] = intersect_modes(
                     prior_mode, lock.rollback_modes.get(savepoint, prior_mode))
                 return lock, prior_mode
-            new_lock = protocol.add_lock(
-                LockState(lock_id, name, transaction, RequestState(call.delivery)))
+            new_lock = protocol.add_lock(LockState(
+                lock_id, name, transaction, RequestState(call.delivery), None, request.key_range))
             call.undo = prepare_undo(new_lock, release_lock)
             return new_lock, prior_mode
 
         yield from check_active(transaction)
-        locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+        locks = yield from wait_to_hold(protocol, call, transaction, name, request.key_range,
+                                        request.no_wait)
         if any(lock.get_unreported_mode() for lock in locks):
             lease_call = check_lease()
             yield from lease_call.make_steps(protocol, lease_call)
-            locks = yield from wait_to_hold(protocol, call, transaction, name, request.no_wait)
+            locks = yield from wait_to_hold(protocol, call, transaction, name, request.key_range,
+                                            request.no_wait)
         yield from check_active(transaction)
         for lock in locks:
             # A command would end the prior mode, and could then fail without reporting that.
@@ -242,7 +249,8 @@ def hold_at_least(name: str | bytes, request: Request,
         for lock in locks:
             lock.request.is_reused = True
             confirm_exchange(protocol, lock)
-        hold = yield from send_request(protocol, transaction, name, command, record_hold)
+        hold = yield from send_request(protocol, transaction, name, request.key_range, command,
+                                       record_hold)
         yield from await_grant(protocol, hold[0])
         return hold
 

@@ -9,6 +9,7 @@ from interlock.core.protocol import Protocol
 from interlock.core.query_calls import LockDetails, parse_locks
 from interlock.core.state import NO_OWNER, LockState, RequestState, TransactionState
 from interlock.errors import CommandError, ConflictError
+from interlock.key_range import parse_range
 from interlock.modes import Mode
 
 
@@ -64,8 +65,8 @@ def adopt_transaction(global_id: str | bytes, owner: int) -> Call[TransactionSta
         transaction.id = transaction_id.decode()
         transaction.adopted_locks = [
             protocol.add_lock(LockState(lock_id, name, transaction, RequestState(
-                call.delivery, is_pending=False), Mode(mode.decode())))
-            for lock_id, name, mode in locks]
+                call.delivery, is_pending=False), Mode(mode.decode()), parse_range(*keys)))
+            for lock_id, name, mode, *keys in locks]
         transaction.is_prepared = True
         if owner != NO_OWNER:
             protocol.send_command(("TXN.OWNER", owner))

@@ -137,7 +137,7 @@ class Protocol:
         self.locks[lock.id] = lock
         lock.initial_write_count = self.write_count
         if lock.transaction is not None:
-            lock.transaction.get_resource(lock.name).locks.add(lock)
+            lock.transaction.get_resource(lock.name, lock.key_range).locks.add(lock)
             lock.rollback_modes[lock.transaction.latest_savepoint] = None
         return lock
 
@@ -245,8 +245,8 @@ class Protocol:
         if mode is None:
             self.locks.pop(lock.id, None)
             if lock.transaction is not None:
-                lock.transaction.get_resource(lock.name).locks.discard(lock)
-                lock.transaction.discard_unused_resource(lock.name)
+                lock.transaction.get_resource(lock.name, lock.key_range).locks.discard(lock)
+                lock.transaction.discard_unused_resource(lock.name, lock.key_range)
             if self.notices:
                 for blocked_mode in Mode:
                     self.notices.pop((lock.id, blocked_mode), None)

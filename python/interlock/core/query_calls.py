@@ -6,6 +6,7 @@ from typing import Any
 from interlock.core.call import Call
 from interlock.core.client_calls import run_query
 from interlock.core.resp import Argument
+from interlock.key_range import KeyRange, parse_range
 from interlock.modes import Mode, parse_optional_mode
 
 
@@ -23,6 +24,7 @@ class LockDetails:
     is_persistent: bool
     is_orphan: bool
     is_retained: bool
+    key_range: KeyRange | None = None
 
 
 def query_resource(name: str | bytes) -> Call[list[LockDetails]]:
@@ -42,4 +44,5 @@ def parse_locks(reply: list[list[Any]]) -> list[LockDetails]:
         lock[b"name"], lock[b"node"], lock[b"incarnation"], lock[b"transaction"].decode(),
         lock[b"label"].decode(errors="backslashreplace"), parse_optional_mode(lock[b"held_mode"]),
         parse_optional_mode(lock[b"requested_mode"]), bool(lock[b"is_persistent"]),
-        bool(lock[b"is_orphan"]), bool(lock[b"is_retained"])) for lock in locks]
+        bool(lock[b"is_orphan"]), bool(lock[b"is_retained"]),
+        parse_range(lock.get(b"range"))) for lock in locks]

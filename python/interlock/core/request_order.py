@@ -12,7 +12,7 @@ from typing import Any
 
 from interlock.core.call import Call, Result, Steps
 from interlock.core.protocol import Protocol
-from interlock.core.resp import Argument, encode_argument
+from interlock.core.resp import Argument
 from interlock.core.state import (
     Conversion,
     LockState,
@@ -20,8 +20,10 @@ from interlock.core.state import (
     ResourceState,
     TransactionState,
     Waiters,
+    make_resource_key,
 )
 from interlock.errors import CommandError, ConflictError, FencedError
+from interlock.key_range import KeyRange
 from interlock.modes import Mode, intersect_modes, is_at_least
 
 
@@ -46,29 +48,30 @@ def confirm_exchange(protocol: Protocol, lock: LockState) -> None:
 
 
 def send_request(protocol: Protocol, transaction: TransactionState | None, name: str | bytes,
-                 command: tuple[Argument, ...],
+                 key_range: KeyRange | None, command: tuple[Argument, ...],
                  record_reply: Callable[[Any], Result]) -> Steps[Result]:
     """Sends a command whose reply names its lock, and returns record_reply(reply)."""
     if transaction is None:
         return record_reply((yield command))
-    resource = transaction.get_resource(name)
+    resource = transaction.get_resource(name, key_range)
     resource.unanswered_count += 1
     try:
         return record_reply((yield command))
     finally:
         resource.unanswered_count -= 1
-        transaction.discard_unused_resource(name)
+        transaction.discard_unused_resource(name, key_range)
         protocol.wake_waiters(resource.waiters)
 
 
 def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionState,
-                 name: str | bytes, no_wait: bool) -> Steps[set[LockState]]:
+                 name: str | bytes, key_range: KeyRange | None,
+                 no_wait: bool) -> Steps[set[LockState]]:
     """Waits until each request of `transaction` for `name` is settled, and returns its locks.
 
     Raises for a queued one that no call awaits, since the caller may be the one to cancel it.
     """
     def find_obstacle() -> LockState | Waiters | None:
-        resource = _find_resource(transaction, name)
+        resource = _find_resource(transaction, name, key_range)
         if resource.unanswered_count != 0:
             return resource.waiters
         for lock in resource.locks:
@@ -95,7 +98,7 @@ def wait_to_hold(protocol: Protocol, call: Call[Any], transaction: TransactionSt
             yield from await_request_end(protocol, obstacle)
         else:
             yield obstacle
-    return _find_resource(transaction, name).locks
+    return _find_resource(transaction, name, key_range).locks
 
 
 def can_lower_mode(lock: LockState, mode: Mode) -> bool:
@@ -103,14 +106,14 @@ def can_lower_mode(lock: LockState, mode: Mode) -> bool:
     return (_is_above(lock.get_held_mode(), mode)
             and all(conversion.cannot_fail for conversion in lock.conversions)
             and not _can_change_outcome(lock.request)
-            and _find_resource(lock.transaction, lock.name).unanswered_count == 0)
+            and _find_resource(lock.transaction, lock.name, lock.key_range).unanswered_count == 0)
 
 
 def wait_to_convert(protocol: Protocol, lock: LockState, conversion: Conversion) -> Steps[None]:
     """Waits only for what ends without another lock's release. Raises for any other request."""
     while True:
         yield from protocol.wait_for_reverts()
-        resource = _find_resource(lock.transaction, lock.name)
+        resource = _find_resource(lock.transaction, lock.name, lock.key_range)
         if resource.unanswered_count != 0:
             yield resource.waiters
         elif _can_change_outcome(lock.request):
@@ -158,9 +161,10 @@ def _is_above(mode: Mode | None, other: Mode) -> bool:
     return mode is not None and mode != other and is_at_least(mode, other)
 
 
-def _find_resource(transaction: TransactionState | None, name: str | bytes) -> ResourceState:
+def _find_resource(transaction: TransactionState | None, name: str | bytes,
+                   key_range: KeyRange | None) -> ResourceState:
     resources = {} if transaction is None else transaction.resources
-    return resources.get(encode_argument(name)) or ResourceState()
+    return resources.get(make_resource_key(name, key_range)) or ResourceState()
 
 
 def _can_change_outcome(request: RequestState) -> bool:

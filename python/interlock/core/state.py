@@ -9,6 +9,7 @@ from typing import Any
 
 from interlock.core.resp import encode_argument
 from interlock.errors import CommandError, InterlockError
+from interlock.key_range import KeyRange, encode_range
 from interlock.modes import Mode, intersect_modes, is_exchange
 
 # The calls that wait for a change of some state, as keys in arrival order.
@@ -36,9 +37,15 @@ class Delivery:
     waiters: Waiters = field(default_factory=dict)
 
 
+def make_resource_key(name: str | bytes, key_range: KeyRange | None) -> bytes:
+    if key_range is None:
+        return encode_argument(name)
+    return b"".join(map(encode_argument, (name, *encode_range(key_range))))
+
+
 @dataclass(eq=False)
 class ResourceState:
-    """The locks of one transaction on one name, any of which hold_at_least() may reuse."""
+    """The locks of one transaction on one name and range, which hold_at_least() may reuse."""
 
     locks: set[LockState] = field(default_factory=set)
     # The commands that may concern one of them, and whose replies have yet to say which.
@@ -53,7 +60,7 @@ class TransactionState(BlockState):
     is_beginning: bool = True
     begin_error: Exception | None = None
     begin_waiters: Waiters = field(default_factory=dict)
-    resources: dict[bytes, ResourceState] = field(default_factory=dict)  # By encoded name.
+    resources: dict[bytes, ResourceState] = field(default_factory=dict)  # By name and range.
     latest_savepoint: int = 0
     rollback_savepoints: list[int] = field(default_factory=list)  # Of the rollbacks in progress.
     # Includes each adoption that can still be reverted. None stands for a lock without a reply.
@@ -73,12 +80,12 @@ class TransactionState(BlockState):
     def has_undelivered_adoption(self) -> bool:
         return not all(delivery.is_complete for delivery in self.adoptions)
 
-    def get_resource(self, name: str | bytes) -> ResourceState:
-        key = encode_argument(name)
+    def get_resource(self, name: str | bytes, key_range: KeyRange | None) -> ResourceState:
+        key = make_resource_key(name, key_range)
         return self.resources.get(key) or self.resources.setdefault(key, ResourceState())
 
-    def discard_unused_resource(self, name: str | bytes) -> None:
-        key = encode_argument(name)
+    def discard_unused_resource(self, name: str | bytes, key_range: KeyRange | None) -> None:
+        key = make_resource_key(name, key_range)
         resource = self.resources.get(key)
         if resource and not resource.locks and resource.unanswered_count == 0:
             del self.resources[key]
@@ -116,6 +123,7 @@ class LockState(BlockState):
     transaction: TransactionState | None
     request: RequestState  # The latest one that the node has accepted.
     mode: Mode | None = None  # As of the node's latest message, apart from exchange_mode.
+    key_range: KeyRange | None = None
     conversions: list[Conversion] = field(default_factory=list)  # In call order.
     # By the latest savepoint at the time: the lowest mode to which a rollback can return it.
     rollback_modes: dict[int, Mode | None] = field(default_factory=dict)

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/key_range.hpp"
+#include "base/status_macros.hpp"
 #include "base/text.hpp"
 
 namespace interlock::server {
@@ -28,6 +30,41 @@ Status parse_owner(std::string_view text, RequestArguments& request) {
   return owner.get_status();
 }
 
+// Returns nothing for `open_end`.
+Result<std::optional<std::int64_t>> parse_range_bound(std::string_view text,
+                                                      std::string_view open_end) {
+  std::int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) {
+    return std::optional(value);
+  }
+  if (matches_keyword(text, open_end)) {
+    return std::optional<std::int64_t>();
+  }
+  return Status(StatusCode::invalid_argument,
+                fmt::format("INTRANGE expects a signed 64-bit integer or {}, got {}", open_end,
+                            quote_argument(text)));
+}
+
+// `arguments` start with RANGE or INTRANGE.
+Status parse_range(Arguments arguments, KeyRange& range) {
+  if (arguments.size() < 3 || !range.is_whole()) {
+    return {StatusCode::invalid_argument,
+            "a request takes one RANGE or INTRANGE, with the arguments begin and end"};
+  }
+  if (matches_keyword(arguments[0], "RANGE")) {
+    range = {std::string(arguments[1]),
+             arguments[2].empty() ? std::nullopt : std::optional(std::string(arguments[2]))};
+    return {};
+  }
+  const auto begin = parse_range_bound(arguments[1], "-inf");
+  INTERLOCK_RETURN_IF_ERROR(begin.get_status());
+  const auto end = parse_range_bound(arguments[2], "+inf");
+  INTERLOCK_RETURN_IF_ERROR(end.get_status());
+  range = make_integer_range(*begin, *end);
+  return {};
+}
+
 Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments& request) {
   if (matches_keyword(text, "NOWAIT")) {
     request.options.no_wait = true;
@@ -48,10 +85,11 @@ Status parse_flag(std::string_view text, RequestSyntax syntax, RequestArguments&
   } else {
     return {StatusCode::invalid_argument,
             fmt::format("unknown option {}: expected {}ASYNC, FAILRETAINED, {}{}NOWAIT, NOTIFY, "
-                        "{}PERSISTENT or TIMEOUT ms",
+                        "{}PERSISTENT{} or TIMEOUT ms",
                         quote_argument(text), syntax.is_new_lock ? "ADOPT, " : "",
                         syntax.is_conversion ? "KEEP, " : "", syntax.is_new_lock ? "NOTXN, " : "",
-                        syntax.is_new_lock ? "OWNER owner, " : "")};
+                        syntax.is_new_lock ? "OWNER owner, " : "",
+                        syntax.is_conversion ? "" : ", RANGE begin end, INTRANGE begin end")};
   }
   return {};
 }
@@ -98,6 +136,10 @@ Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyn
       status = parse_timeout(take_value(), request.options);
     } else if (syntax.is_new_lock && matches_keyword(option, "OWNER")) {
       status = parse_owner(take_value(), request);
+    } else if (!syntax.is_conversion &&
+               (matches_keyword(option, "RANGE") || matches_keyword(option, "INTRANGE"))) {
+      status = parse_range(arguments.subspan(index), request.range);
+      index += 2;
     } else {
       status = parse_flag(option, syntax, request);
     }
@@ -107,6 +149,9 @@ Result<RequestArguments> parse_request_arguments(Arguments arguments, RequestSyn
   }
   if (request.keeps_prior_mode && !request.is_async) {
     return Status(StatusCode::invalid_argument, "KEEP needs ASYNC");
+  }
+  if (!request.range.is_whole()) {
+    INTERLOCK_RETURN_IF_ERROR(encode_range(request.range).get_status());
   }
   return request;
 }

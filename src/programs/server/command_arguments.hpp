@@ -27,12 +27,13 @@ struct RequestArguments {
   bool is_transactional = true;
   bool is_async = false;
   bool keeps_prior_mode = false;
+  KeyRange range;
 };
 
 // The options that only some commands accept.
 struct RequestSyntax {
   bool is_new_lock = false;    // ADOPT, NOTXN and OWNER.
-  bool is_conversion = false;  // KEEP.
+  bool is_conversion = false;  // KEEP, and neither RANGE nor INTRANGE.
 };
 
 // Parses `mode [option]...`.

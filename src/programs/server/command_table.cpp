@@ -39,7 +39,7 @@ constexpr std::size_t kLockCommandCount = 8;
 constexpr auto kCommands = std::to_array<Command>({
     {"LOCK",
      " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [NOTXN] [ASYNC]"
-     " [ADOPT] [OWNER owner]",
+     " [ADOPT] [OWNER owner] [RANGE begin end] [INTRANGE begin end]",
      2, kAny, run_lock, Requirement::request, prefetch_lock},
     {"UNLOCK", " lock_id [INVALIDATE] [ORPHAN]", 1, 3, run_unlock, Requirement::member,
      prefetch_unlock},
@@ -49,8 +49,9 @@ constexpr auto kCommands = std::to_array<Command>({
      " [KEEP]",
      2, kAny, run_convert, Requirement::request},
     {"LOCK.ATLEAST",
-     " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]", 2, kAny,
-     run_lock_at_least, Requirement::request},
+     " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [ASYNC]"
+     " [RANGE begin end] [INTRANGE begin end]",
+     2, kAny, run_lock_at_least, Requirement::request},
     {"VALUE.GET", " lock_id", 1, 1, run_value_get},
     {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},
     {"TXN.END", " [INVALIDATE] [ORPHAN]", 0, 2, run_transaction_end},

@@ -56,13 +56,13 @@ Progress submit_lock(ClientSession& session, std::string_view name,
     return session.reply_with_status(transaction.get_status());
   }
   LockService& service = session.get_service();
-  const Result<LockId> lock = service.queue.request_lock(*transaction, name, request.mode,
-                                                         request.options, session.get_context());
+  const Result<LockId> lock = service.queue.request_range(
+      *transaction, name, request.range, request.mode, request.options, session.get_context());
   if (!lock.is_ok()) {
     return session.reply_with_status(lock.get_status());
   }
-  ClientLock& record =
-      session.get_locks().add_lock(service.locks, *lock, name, request.is_transactional);
+  ClientLock& record = session.get_locks().add_lock(service.locks, *lock, name,
+                                                    request.is_transactional, request.range);
   record.is_adoption = request.options.adopt_orphan;
   record.owner = request.owner;
   if (request.is_transactional) {
@@ -91,13 +91,13 @@ Progress submit_hold(ClientSession& session, std::string_view name,
   }
   LockService& service = session.get_service();
   // Outcomes are matched by lock ID, so the earlier one would complete this request.
-  if (session.get_locks().has_async_request(name)) {
+  if (session.get_locks().has_async_request(name, request.range)) {
     return session.reply_with_error(
         fmt::format("the transaction already has a pending request for {}", quote_argument(name)));
   }
   session.confirm_exchanges(name);
-  const Result<HoldResult> hold = service.queue.request_at_least(
-      **transaction, name, request.mode, request.options, session.get_context());
+  const Result<HoldResult> hold = service.queue.request_range_at_least(
+      **transaction, name, request.range, request.mode, request.options, session.get_context());
   if (!hold.is_ok()) {
     return session.reply_with_status(hold.get_status());
   }
@@ -105,7 +105,7 @@ Progress submit_hold(ClientSession& session, std::string_view name,
   const Mode mode = combine_modes(hold->prior_mode.value_or(Mode::NL), request.mode);
   if (session.get_locks().find_lock(hold->lock) == nullptr) {
     session.get_locks().add_lock(service.locks, hold->lock, name,
-                                 /*is_transactional=*/true);
+                                 /*is_transactional=*/true, request.range);
   } else {
     if (session.get_locks().keeps_prior_mode(hold->lock)) {
       confirm_exchange(service.queue, hold->lock);
@@ -182,10 +182,11 @@ Progress run_lock(ClientSession& session, Arguments arguments) {
 }
 
 // An ASYNC request does not delay the next command, so it gains nothing from a prefetch. A
-// persistent one uses no reservation.
+// persistent one or a range uses no reservation.
 void prefetch_lock(ClientSession& session, Arguments arguments) {
   const auto request = parse_request_arguments(arguments.subspan(1), kLockSyntax);
-  if (request.is_ok() && !request->is_async && !request->options.persistent) {
+  if (request.is_ok() && !request->is_async && !request->options.persistent &&
+      request->range.is_whole()) {
     static_cast<void>(session.get_service().node.prefetch_lock(arguments[0], request->mode));
   }
 }

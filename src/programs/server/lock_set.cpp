@@ -33,11 +33,14 @@ ClientLock* LockSet::find_any_lock(bool is_transactional) {
 }
 
 ClientLock& LockSet::add_lock(ClientLockTable& table, LockId lock, std::string_view name,
-                              bool is_transactional) {
+                              bool is_transactional, const KeyRange& range) {
   table_ = &table;
   ClientLock& record = table.insert_record(lock, connection_, name);
   record.is_transactional = is_transactional;
   get_list(is_transactional).push_front(record);
+  if (is_transactional && !range.is_whole()) {
+    transaction_ranges_.emplace(lock, range);
+  }
   return record;
 }
 
@@ -45,13 +48,16 @@ void LockSet::remove_lock(ClientLock& record) {
   get_list(record.is_transactional).erase(List::s_iterator_to(record));
   owners_.remove_lock(record);
   snapshots_.erase(record.lock);
+  transaction_ranges_.erase(record.lock);
   table_->erase_record(record);
 }
 
 void LockSet::add_async_request(LockId lock) {
   auto& name = async_requests_[lock];
   if (const ClientLock& record = *find_lock(lock); record.is_transactional) {
-    name = async_names_.emplace(record.name.get_view());
+    const auto range = transaction_ranges_.find(lock);
+    name = async_names_.emplace(record.name.get_view(),
+                                range != transaction_ranges_.end() ? range->second : KeyRange());
   }
 }
 
@@ -91,6 +97,7 @@ bool LockSet::keeps_prior_mode(LockId lock) {
 void LockSet::clear() {
   owners_ = {};
   snapshots_.clear();
+  transaction_ranges_.clear();
   transaction_locks_.clear();
   notxn_locks_.clear();
   table_ = nullptr;

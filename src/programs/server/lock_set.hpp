@@ -42,7 +42,7 @@ class LockSet {
 
   // Every call passes the same `table`, which must exist until clear().
   ClientLock& add_lock(ClientLockTable& table, LockId lock, std::string_view name,
-                       bool is_transactional);
+                       bool is_transactional, const KeyRange& range = {});
   void remove_lock(ClientLock& record);
   // Forgets the locks, whose table is about to be destroyed. The ASYNC requests stay.
   void clear();
@@ -58,8 +58,10 @@ class LockSet {
   bool has_async_requests() const { return !async_requests_.empty(); }
   // The locks that have a pending ASYNC request.
   const auto& get_async_requests() const { return async_requests_; }
-  // Whether a lock of the transaction on `name` has one.
-  bool has_async_request(std::string_view name) const { return async_names_.contains(name); }
+  // Whether a lock of the transaction on exactly `range` of `name` has one.
+  bool has_async_request(std::string_view name, const KeyRange& range) const {
+    return !async_names_.empty() && async_names_.contains({std::string(name), range});
+  }
   void add_async_request(LockId lock);
   // Returns whether there was such a request.
   bool end_async_request(LockId lock);
@@ -76,7 +78,7 @@ class LockSet {
   bool keeps_prior_mode(LockId lock);
 
  private:
-  using Names = std::multiset<std::string, std::less<>>;
+  using Names = std::multiset<std::pair<std::string, KeyRange>>;
   using List = boost::intrusive::list<ClientLock>;
 
   List& get_list(bool is_transactional) {
@@ -93,6 +95,7 @@ class LockSet {
   std::map<LockId, std::optional<Names::iterator>> async_requests_;
   LockOwners owners_;
   std::map<LockId, LockSnapshot> snapshots_;
+  std::map<LockId, KeyRange> transaction_ranges_;  // Of its range locks.
 };
 
 }  // namespace interlock::server

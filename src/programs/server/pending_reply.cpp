@@ -6,12 +6,19 @@ namespace interlock::server {
 namespace {
 
 // With is_transaction, `lock` stands for a prepared transaction.
+// As the arguments of RANGE.
+void write_range(const KeyRange& range, RespWriter& writer) {
+  writer.begin_array(2);
+  writer.write_string(range.begin);
+  writer.write_string(range.end.value_or(""));
+}
+
 void write_lock_details(const LockDetails& lock, bool is_transaction, RespWriter& writer) {
   const auto write_key = [&writer](std::string_view key) -> RespWriter& {
     writer.write_string(key);
     return writer;
   };
-  writer.begin_map(is_transaction ? 7 : 10);
+  writer.begin_map(is_transaction ? 7 : (lock.range.is_whole() ? 10 : 11));
   write_key(is_transaction ? "global_id" : "name").write_string(lock.name);
   write_key("node").write_integer(lock.owner.node);
   write_key("incarnation").write_integer(lock.owner.number);
@@ -24,6 +31,9 @@ void write_lock_details(const LockDetails& lock, bool is_transaction, RespWriter
   }
   write_key("is_orphan").write_integer(lock.is_orphan ? 1 : 0);
   write_key("is_retained").write_integer(lock.is_retained ? 1 : 0);
+  if (!lock.range.is_whole()) {
+    write_range(lock.range, write_key("range"));
+  }
 }
 
 void write_adoption(const PendingReply& reply, RespWriter& writer) {
@@ -31,10 +41,14 @@ void write_adoption(const PendingReply& reply, RespWriter& writer) {
   writer.write_string(format_transaction_id(reply.locks.front().transaction));
   writer.begin_array(std::ssize(reply.locks));
   for (std::size_t index = 0; index < reply.locks.size(); ++index) {
-    writer.begin_array(3);
+    const KeyRange& range = reply.locks[index].range;
+    writer.begin_array(range.is_whole() ? 3 : 4);
     writer.write_lock_id(reply.adopted_locks[index]);
     writer.write_string(reply.locks[index].name);
     write_mode(reply.locks[index].held_mode, writer);
+    if (!range.is_whole()) {
+      write_range(range, writer);
+    }
   }
 }
 

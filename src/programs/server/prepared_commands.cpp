@@ -108,14 +108,14 @@ void ClientSession::continue_adoption() {
       granted_count == 0 ? 1 : std::min(granted_count + kMaxLocksPerSlice, reply.locks.size());
   while (reply.adopted_locks.size() < end) {
     const LockDetails& orphan = reply.locks[reply.adopted_locks.size()];
-    const Result<LockId> lock =
-        service.queue.request_lock(&*transaction_, orphan.name, orphan.held_mode.value_or(Mode::NL),
-                                   {.adopt_orphan = true}, get_context());
+    const Result<LockId> lock = service.queue.request_range(
+        &*transaction_, orphan.name, orphan.range, orphan.held_mode.value_or(Mode::NL),
+        {.adopt_orphan = true}, get_context());
     if (!lock.is_ok()) {
       return fail_adoption(lock.get_status());
     }
-    locks_.add_lock(service.locks, *lock, orphan.name, /*is_transactional=*/true).is_adoption =
-        true;
+    locks_.add_lock(service.locks, *lock, orphan.name, /*is_transactional=*/true, orphan.range)
+        .is_adoption = true;
     reply.adopted_locks.push_back(*lock);
   }
 }
