@@ -78,6 +78,7 @@ def test_python_holds_rolls_back_and_adopts_ranges(cluster, name):
         transaction.end(orphan=True)
         with second.adopt_prepared_transaction(name) as adopted:
             assert [lock.key_range for lock in adopted.get_adopted_locks()] == [KeyRange(3, 7)]
+            adopted.end()
 
 
 def test_asyncio_client_waits_for_overlapping_range(cluster, name):
