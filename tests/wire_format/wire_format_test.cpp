@@ -122,7 +122,6 @@ class SampleBuilder {
       value = Type(RangeView("\1ab"));
     } else if constexpr (std::is_same_v<Type, KeyRange>) {
       value = is_message_ && kRangeProtocolVersion <= version_ ? KeyRange{"a", "b"} : KeyRange();
-      last_added_version_ = kRangeProtocolVersion;
     } else if constexpr (kIsInstance<Type, std::optional>) {
       fill_value(value.emplace());
     } else if constexpr (kIsInstance<Type, std::vector>) {
