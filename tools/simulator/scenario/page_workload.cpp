@@ -123,9 +123,13 @@ void PageWorkload::attach_page(Session& session, const Content& content, bool is
 
 void PageWorkload::write_page(Session& session, const Content& content) {
   checker_.record_disk_write(session.page, content);
-  static_cast<void>(call_engine(session, [&](Engine& engine) {
-    return engine.confirm_page_written(get_page_name(session.page), content.version);
-  }));
+  // A confirmation needs no lock, so it may follow later attachments.
+  schedule_step(session, random_.draw_duration({}, random_.draw_choice({1us, 5000us})),
+                [this, &session, name = get_page_name(session.page), version = content.version] {
+                  static_cast<void>(call_engine(session, [&](Engine& engine) {
+                    return engine.confirm_page_written(name, version);
+                  }));
+                });
 }
 
 void PageWorkload::unlock_page(Session& session) {

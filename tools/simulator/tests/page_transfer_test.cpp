@@ -152,6 +152,36 @@ TEST_F(PageTransferTest, GuardIsGrantedWhileItsResourceIsFrozen) {
   EXPECT_EQ(read_page(2, acquire_lock(2, "@0/page/0", Mode::PR)).state, PageState::current);
 }
 
+TEST_F(PageTransferTest, WriterThatDiesBeforeItHasItsGuardStillHoldsThePage) {
+  std::vector<LockId> locks(20);
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    locks[index] = acquire_lock(4, fmt::format("@0/page/{}", index), Mode::EX);
+  }
+  for (const NodeId node : {1, 2, 3}) {
+    cluster_.get_network().hold_link(4, node);
+  }
+  const std::array<std::byte, 8> bytes{};
+  for (const LockId lock : locks) {
+    static_cast<void>(cluster_.call_engine(4, [&](Engine& engine) {
+      return *engine.attach_page(lock, {bytes, 1}, {}, [] {}) ? engine.release_lock(lock, {}, {})
+                                                             : Status();
+    }));
+  }
+  scheduler_.run_for(10ms);
+  cluster_.crash_node(4, /*refuses_connections=*/true);
+  for (const NodeId node : {1, 2, 3}) {
+    cluster_.get_network().truncate_link(4, node, 0);
+    cluster_.get_network().release_link(4, node);
+  }
+  wait_for_event(0, EventType::recovery_requested);
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    const LockId lock = request_lock(1, fmt::format("@0/page/{}", index), Mode::PR);
+    scheduler_.run_for(10ms);
+    EXPECT_TRUE(!cluster_.get_engine(1).get_held_mode(lock) ||
+                read_page(1, lock).state == PageState::awaits_recovery);
+  }
+}
+
 TEST_F(PageTransferTest, FailureDelaysOnlyThePagesThatItsNodeHadNotWritten) {
   pass_page(4, acquire_lock(4, "@0/unwritten", Mode::EX));
   scheduler_.run_for(10ms);

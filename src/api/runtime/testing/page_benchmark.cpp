@@ -16,7 +16,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using Microseconds = std::chrono::duration<double, std::micro>;
 
-constexpr std::size_t kMoveCount = 2000;
 constexpr int kRunCount = 3;
 
 enum class Transfer : std::uint8_t { none, grant, disk };
@@ -25,10 +24,11 @@ struct Variant {
   std::string_view name;
   Transfer transfer = Transfer::none;
   std::size_t page_size = 0;
+  std::size_t move_count = 2000;
 };
 constexpr std::array kVariants{Variant{"lock alone"}, Variant{"8 KiB page", Transfer::grant, 8192},
                                Variant{"64 KiB page", Transfer::grant, kMaxPageSize},
-                               Variant{"8 KiB by disk", Transfer::disk, 8192}};
+                               Variant{"8 KiB by disk", Transfer::disk, 8192, 200}};
 
 void require_success(const Status& status) {
   if (!status.is_ok()) {
@@ -98,7 +98,7 @@ std::vector<double> measure_moves(std::vector<Node>& nodes, std::string_view nam
                                   const Variant& variant) {
   std::array<PageHolder, 2> holders{{{nodes[1], name, variant}, {nodes[2], name, variant}}};
   std::vector<double> times;
-  for (std::size_t move = 0; move < kMoveCount; ++move) {
+  for (std::size_t move = 0; move < variant.move_count; ++move) {
     const Clock::time_point start_time = Clock::now();
     holders[move % 2].request_page();
     while (!holders[move % 2].poll_queue(move)) {
@@ -109,6 +109,18 @@ std::vector<double> measure_moves(std::vector<Node>& nodes, std::string_view nam
   require_success(nodes[0].confirm_page_written(name, UINT64_MAX));
   std::ranges::sort(times);
   return times;
+}
+
+// A query of node 0, which is one round trip and one pass through the session.
+double measure_query(Node& node) {
+  std::vector<double> times(2000);
+  for (double& time : times) {
+    const Clock::time_point start_time = Clock::now();
+    require_success(node.locate("@0/query").get_status());
+    time = Microseconds(Clock::now() - start_time).count();
+  }
+  std::ranges::sort(times);
+  return times[times.size() / 2];
 }
 
 void run_benchmark(const std::vector<int>& round_trips) {
@@ -127,6 +139,8 @@ void run_benchmark(const std::vector<int>& round_trips) {
       set_send_delay(node, std::chrono::nanoseconds(round_trip_us * 500L));
     }
     for (int run = 0; run < kRunCount; ++run) {
+      fmt::print("added_round_trip_us={} {:<14} p50_us={:.0f}\n", round_trip_us, "one query",
+                 measure_query(nodes[1]));
       for (const Variant& variant : kVariants) {
         const std::vector<double> times =
             measure_moves(nodes, fmt::format("@0/page/{}", ++name_count), variant);
