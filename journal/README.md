@@ -21,6 +21,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Fencing tokens](fencing-tokens.md) | In force |
 | [The holders and waiters of one resource](resource-query.md) | In force |
 | [One rule for value blocks](value-rule.md) | In force |
+| [A page travels with its lock](page-transfer.md) | In force |
+| [Commit numbers](commit-numbers.md) | In force |
 | [Lasting invalidation](lasting-invalidation.md) | Replaced by [One rule for value blocks](value-rule.md) |
 | [Value blocks in a graceful leave](value-handover.md) | Replaced by [One rule for value blocks](value-rule.md) |
 | [Value blocks through a wrong demotion](values-through-demotion.md) | Replaced by [One rule for value blocks](value-rule.md) |

@@ -36,7 +36,7 @@ The master's part is about 25 lines: the unconditional grant and the hint. Takeo
 ## Hops
 
 With a stamp alone, a contended move takes six hops: request, notice, release, grant, fetch, page. Letting the master forward the fetch takes five. Naming the waiter in advance, so that the
-holder sends the page beside its release, takes four, the same as the lock alone. `PageTransferTest` counts them, and finds six without the hint.
+holder sends the page beside its release, takes four, the same as the lock alone. `PageTransferTest` counts them, and fails without the hint.
 
 ## Measurements
 

@@ -164,7 +164,7 @@ TEST_F(PageTransferTest, WriterThatDiesBeforeItHasItsGuardStillHoldsThePage) {
   for (const LockId lock : locks) {
     static_cast<void>(cluster_.call_engine(4, [&](Engine& engine) {
       return *engine.attach_page(lock, {bytes, 1}, {}, [] {}) ? engine.release_lock(lock, {}, {})
-                                                             : Status();
+                                                              : Status();
     }));
   }
   scheduler_.run_for(10ms);
