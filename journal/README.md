@@ -120,6 +120,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Batching](batching.md) | In force |
 | [Extensible encodings](versions.md) | In force; [later](protocol-versions.md), each message and field got a version |
 | [Versions of messages and fields](protocol-versions.md) | In force |
+| [The first rolling upgrade](rolling-upgrade.md) | In force |
 
 ## Clients and operators
 

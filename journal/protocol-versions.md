@@ -42,7 +42,7 @@ crashed, and that member could not return once new messages or stored formats we
 The operator protocol has the same numbers, since two series bought nothing. An attach request still names no layout
 version: a request without one can mean layout 5 for every later node, so the first release with two layouts adds it.
 
-## Not done
+## Not done in 0.4.0
 
-No release has two versions yet, so in CI only the membership tests and the simulator mix them. A build with `kMaxProtocolVersion` at 8 was
+[0.5.0 did these](rolling-upgrade.md). No release has two versions yet, so in CI only the membership tests and the simulator mix them. A build with `kMaxProtocolVersion` at 8 was
 rolled into a cluster of three by hand, one node back and forward again, and finalized. A prepared lock stayed in force, and version 7 was then refused. The disk protocol has one version and no range.

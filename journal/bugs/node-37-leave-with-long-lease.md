@@ -1,4 +1,4 @@
-# NODE-37: a leave with a long lease exceeds the 10 s bound (open)
+# NODE-37: a leave with a long lease exceeds the 10 s bound
 
 Class 2. **Found by** an independent model's test of the core.
 
@@ -6,6 +6,6 @@ Class 2. **Found by** an independent model's test of the core.
 
 **Cause,** by reading. `StallMonitor` does not count the phase `awaiting_lease_expiry` of a leave as a failure.
 
-**No fix was attempted.** The leaving node would have to send stall notices in that phase.
+**Fix.** From 7.5 s after the stop of its clients, the leaving node sends stall notices.
 
-**Test.** `tests/regression/node/leave_with_long_lease_exceeds_bound.py`, expected to fail.
+**Test.** `tests/regression/node/leave_with_long_lease_exceeds_bound.py`.

@@ -1,0 +1,76 @@
+# The first rolling upgrade
+
+## Problem
+
+0.4.0 had [versions for peer messages](protocol-versions.md), but no second release to use them. An attached process needed its node's layout, the disk protocol had no range,
+and no test had run two releases together. Four features of protocol 8 were written at the same time as this work, so the checks had to exist first.
+
+## Attached processes
+
+The library of 0.4.0 demands `layout_version == 5` in the node's page, and its attach request has no version.
+
+| Option | Verdict |
+|---|---|
+| A version in the request, and one page per layout | The engine would write each lease twice, and the version would pass through the socket server and the listener. |
+| **One page. `layout_version` is the oldest that the node serves, and both sides put their own version into padding** | Chosen. The request does not change, and zero means layout 5. |
+| A new library also serves an old node | Each new operation would need a second refusal, in the client. A process therefore gets `unsupported` at its attach, and is upgraded after its node. |
+
+## Operator queries
+
+A node ignores trailing fields. So a node of 0.4.0 would run a `purge` and ignore a filter that a later release has added. It accepts header versions up to 8.
+Asking for the active version first fails for the commands that read no record. Instead, the header has the query's first version plus one: 8 if 0.4.0 understands all of it, and
+otherwise 9, which 0.4.0 refuses and 0.5.0 accepts. No node had to change.
+
+## The voters and the disk service
+
+They know no active version, and a connection outlasts it. So their messages only gain optional fields or operations, and `finalize` waits for their release.
+The disk's export description cannot carry its release, because 0.4.0 compares all of it. A read at a new offset does, and `EINVAL` means 0.4.0.
+The file of their released bytes was generated from the headers of d512dc2c.
+
+## A safe stop
+
+| Option | Verdict |
+|---|---|
+| `drain`, and a refusal of transactions | A drain outlasts the restart, so each upgrade would need an `undrain`. |
+| A leave that the operator starts, with a long grace period | It cannot be undone at the timeout. An application that embeds the node sees `fenced`, and rejoins at once. |
+| **The record makes the node retiring, and a query makes it refuse transactions** | Chosen. Both end with the incarnation. The check of the redundancy and the retirement are one swap, so two commands cannot both pass. |
+
+Locks outside transactions are refused only after the last transaction, which may need a cached page. A node whose recovery handler has work refuses nothing, since the other members
+have chosen it and would wait for as long as it is quiesced.
+
+The first version failed on a node of 0.4.0. Every upgrade to this release starts with such nodes, so the guide's procedure would have failed each time. It now checks the redundancy, begins the handover and says so.
+
+## What the checks found
+
+`scripts/check-upgrade` takes 50 s on three cores. Its first run found that `interlock prepared` failed between the releases: range locks had added a field to the elements of a report's list, which have no size.
+`wire_format_test` had missed that, because the field was no `AddedField`.
+
+Each of these edits was compiled with `wire_format_test`, and run with `INTERLOCK_UPDATE_TRANSCRIPTS=1`, so that regenerating could not hide it. `test_session_layout.py` makes such edits itself.
+
+| Edit | Result |
+|---|---|
+| A plain field in `AcquireMessage`, or in `AbortReport` | `EncodesEachSupportedVersionAsRecorded` fails |
+| `AddedField<7>` in `WitnessResetMessage` | The same |
+| A plain field in `VoterHello`, or in the disk's `FlushReply` | `ServiceProtocolsOnlyAppendToThoseOfPreviousRelease` fails |
+| `AddedField<8>` in `ReleasedMessage`, as a control | Passes |
+
+No test of the format sees a new enumerator or meaning that is used too early. Only a run against the old programs can.
+
+## From 0.3.2
+
+Three nodes of 10b1764b ran one SQLite writer each, on one database in each locking mode. A backup was taken under load, and one after it. The cluster then followed the changelog's full stop to d512dc2c, which took 0.24 s.
+Each check ran `integrity_check`, and compared every row with the confirmed inserts. This is one run.
+
+| State | Rows | Confirmed |
+|---|--:|--:|
+| The converted image | 2,883 | 2,883 |
+| After more load on 0.4.0 | 5,155 | 5,155 |
+| Rolled to 0.5.0, with the extension of each release | 8,831 | 8,831 |
+| Rolled back to 0.4.0 | 10,680 | 10,680 |
+| The later backup of 0.3.2, restored by 0.4.0 and by 0.5.0 | 2,883 | 2,883 |
+| The backup under load, likewise | 1,490 | 1,485 before it began |
+
+## At peak load
+
+The benchmark's workers share memory with their coordinator, so two releases cannot each embed nodes in one run. The benchmark of 0.4.0 therefore runs attached sessions, and starts
+its nodes and voters through a script that selects the release.
