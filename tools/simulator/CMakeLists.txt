@@ -17,6 +17,7 @@ interlock_add_component(simulator
           scenario/lockspace_client.cpp scenario/lockspace_schedule.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
+          scenario/fence_schedule.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 
 add_executable(interlock-simulator main.cpp)

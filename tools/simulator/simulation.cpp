@@ -2,6 +2,7 @@
 
 #include "membership/testing/later_version.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
+#include "simulator/scenario/fence_schedule.hpp"
 #include "simulator/scenario/handoff_fault_schedule.hpp"
 #include "simulator/scenario/lockspace_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
@@ -13,6 +14,10 @@ namespace interlock::simulator {
 namespace {
 
 constexpr Duration kMaxLifetime = 1500ms;
+
+bool has_fence_agents(std::uint64_t seed) {
+  return seed >= kFirstFenceSeed && seed < kFirstVoterSeed;
+}
 
 Duration draw_lifetime(Random& random) {
   return random.draw_choice<Duration>({1ms, 3ms, 10ms, 100ms, 400ms, kMaxLifetime});
@@ -132,6 +137,10 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   }
   cluster.wait_until_stable();
   VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
+  std::optional<FenceSchedule> fence_schedule;
+  if (has_fence_agents(seed)) {
+    fence_schedule.emplace(cluster, injector, seed);
+  }
   upgrade_schedule.schedule_finalization(cluster, injector, schedule);
   if (has_lockspaces) {
     lockspace_schedule.schedule_change(cluster, injector, schedule);
@@ -167,6 +176,9 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   }
   if (seed >= kFirstVoterSeed && seed < kFirstHandoffSeed) {
     options.voters = make_voter_options(options);
+  }
+  if (has_fence_agents(seed)) {
+    FenceSchedule::add_fence_agents(options);
   }
   UpgradeSchedule upgrade_schedule(seed);
   options.engine.membership.initial_protocol_version = upgrade_schedule.get_initial_version();

@@ -16,6 +16,8 @@ inline constexpr std::uint64_t kFirstExtendedSeed = 1'000'000'000;
 // Those from this one on are not extended. Their faults are drains, leaves and joins, which another
 // fault interrupts at a message of the handover.
 inline constexpr std::uint64_t kFirstHandoverSeed = 2'000'000'000;
+// Within that range, those from this one on also have fence agents, which fail.
+inline constexpr std::uint64_t kFirstFenceSeed = 2'500'000'000;
 // Those from this one on have three voters, which fail all the time. One in four is extended.
 inline constexpr std::uint64_t kFirstVoterSeed = 3'000'000'000;
 // Those from this one on have no voters, and contend for one or two names, mostly in EX. Further

@@ -143,6 +143,11 @@ TEST(SimulationTest, KeepsEveryPromiseOnHandoffSeeds) {
                 {"fault", {"interrupted_handoff"}}});
 }
 
+TEST(SimulationTest, KeepsEveryPromiseOnFenceSeeds) {
+  verify_seeds(kFirstFenceSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
+               {{"fault", {"fence_confirmation", "leave_handover", "pending_fence"}}});
+}
+
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
   std::size_t previous_digest = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
