@@ -174,6 +174,10 @@ constexpr std::array<std::string_view, 13> kSharedBookingOptions{
 
 void add_booking_options(CLI::App& command, bench::Options& options) {
   command
+      .add_flag("--pages-through-disk", options.moves_pages_through_disk,
+                "The baseline: move pages through the disk, and not with grants")
+      ->group(kBookingGroup);
+  command
       .add_flag("--skip-row-locks", options.skips_row_locks,
                 "Take no seat locks, so the audit fails")
       ->group(kBookingGroup);

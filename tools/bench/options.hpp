@@ -77,7 +77,9 @@ struct Options {
   std::vector<std::string> faults;  // ACTION:NODES@SECONDS[/PERIOD].
   std::optional<double> recovery_handler_ms;
 
-  // For durable-booking. Each must make its audit fail.
+  // For durable-booking.
+  bool moves_pages_through_disk = false;
+  // Each must make its audit fail.
   bool skips_row_locks = false;
   bool skips_recovery = false;
 

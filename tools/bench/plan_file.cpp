@@ -32,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, workload, backend, session_model, re
                                    recovery_handler_ms, holder_count, seed, check_fraction,
                                    valkey_program, valkey_expiry_ms, valkey_shard_count,
                                    region_count, acquires_all, work_us, round_trip_us,
-                                   skips_row_locks, skips_recovery)
+                                   skips_row_locks, skips_recovery, moves_pages_through_disk)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, work_directory, config_file, history_directory,
                                    node_count, session_count, worker_count, resource_count,
                                    name_encoding, deadlock_size, offered_rate, window_start,

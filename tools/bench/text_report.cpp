@@ -75,6 +75,7 @@ constexpr std::array kBookingRows{
     Row{"/failed_count", "orders failed or unanswered"},
     Row{"/deadlock_count", "deadlocks retried"},
     Row{"/eviction_count", "evictions"},
+    Row{"/page_received_count", "pages received with grants"},
     Row{"/page_read_count", "pages read"},
     Row{"/page_write_count", "pages written"},
     Row{"/checkpoint_count", "checkpoints"},

@@ -45,8 +45,8 @@ class Backend {
                                    std::span<const LockSpecification> specifications,
                                    std::span<LockId> locks, void* context) {
     for (std::size_t index = 0; index < locks.size(); ++index) {
-      const auto [name, mode] = specifications[index];
-      locks[index] = take_value(request_lock(transaction, name, mode, false, context));
+      const LockSpecification& lock = specifications[index];
+      locks[index] = take_value(request_lock(transaction, lock.name, lock.mode, false, context));
     }
     return {};
   }

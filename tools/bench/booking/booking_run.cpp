@@ -212,6 +212,7 @@ class BookingRun {
         {"nodes", plan_.node_count},
         {"sessions", plan_.get_sessions_per_node(plan_.node_count) * plan_.node_count},
         {"trains", plan_.resource_count},
+        {"pages_through_disk", options.moves_pages_through_disk},
         {"seed", options.seed},
         {"settings", options.config_settings},
         {"eviction_count", evicted_servers_.size()}};
@@ -221,6 +222,7 @@ class BookingRun {
     };
     for (const Server& server : servers_) {
       const auto statistics = server.statistics.value_or(ticketing::ServerStatistics());
+      add_count("page_received_count", statistics.cache.received_count);
       add_count("page_read_count", statistics.cache.read_count);
       add_count("page_write_count", statistics.cache.write_count);
       add_count("checkpoint_count", statistics.checkpoint_count);

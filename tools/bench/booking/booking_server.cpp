@@ -14,6 +14,7 @@ Status run_booking_server(const std::filesystem::path& work_directory, NodeId no
     fault_thread.set_node(node);
   };
   ticketing::ServerOptions options = {plan.config_file, node_id, socket};
+  options.database.cache.moves_pages_through_disk = plan.options.moves_pages_through_disk;
   options.database.test = {.skips_row_locks = plan.options.skips_row_locks,
                            .skips_recovery = plan.options.skips_recovery,
                            .on_node_change = set_node};

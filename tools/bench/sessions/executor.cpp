@@ -257,8 +257,8 @@ StatusCode Executor::request_grouped_locks(Session& session) {
                                  grouped_specifications_, locks, &session);
   for (std::size_t index = 0; status.is_ok() && history_ != nullptr && index < locks.size();
        ++index) {
-    const auto [name, mode] = grouped_specifications_[index];
-    history_->record_request(now_, locks[index], session.transaction_id, name, mode);
+    const LockSpecification& lock = grouped_specifications_[index];
+    history_->record_request(now_, locks[index], session.transaction_id, lock.name, lock.mode);
   }
   session.group_status = StatusCode::ok;
   return status.get_code();
