@@ -254,7 +254,7 @@ Result<LockId> CompletionQueue::adopt_range(Transaction* transaction, std::strin
   const posix::CancellationGuard cancellation_guard;
   const Operation operation{.type = OperationType::request_lock, .flags = detail::kAdoptionFlag};
   return get_lock_id(submit_request(*queue_, transaction, operation, {name, mode, &range},
-                                    {.no_wait = true}, context));
+                                    {.no_wait = true, .notify_blockers = true}, context));
 }
 
 Status CompletionQueue::request_conversion(LockId lock, Mode mode, const RequestOptions& options,

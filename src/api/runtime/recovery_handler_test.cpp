@@ -66,6 +66,24 @@ TEST_F(RecoveryHandlerTest, RecoveryPassesToAnotherNodeOnlyAfterItsProcessHasEnd
   acquire_lock(0, "@1/row");
 }
 
+// The failure of its directory node freezes the name, so no other request would reach the holder.
+TEST_F(ClusterFixture, RefusedAdoptionNotifiesHolderOfFrozenName) {
+  open_nodes({.has_recovery_handler = true});
+  CompletionQueue notices = create_queue(1);
+  Lock lock = get_value(nodes_[1].acquire("@2/page", Mode::EX, {}, &notices));
+  CompletionQueue queue = create_queue(0);
+  EXPECT_OK(queue.subscribe_membership(nullptr));
+  set_blocked_peers(nodes_[2], ~NodeMask{0});
+  skip_to_event(queue, EventType::recovery_requested);
+
+  EXPECT_OK(queue.adopt_lock(nullptr, "@2/page", Mode::EX, nullptr));
+  EXPECT_EQ(skip_to_event(queue, EventType::failed).status, StatusCode::conflict);
+  EXPECT_EQ(skip_to_event(notices, EventType::blocking).mode, Mode::EX);
+  EXPECT_OK(lock.release({.acknowledge = true}));
+  EXPECT_OK(queue.adopt_lock(nullptr, "@2/page", Mode::EX, nullptr));
+  skip_to_event(queue, EventType::granted);
+}
+
 TEST_F(RecoveryHandlerTest, NodeThatLeavesDuringRecoveryNeedsRecovery) {
   const Incarnation recoverer = nodes_[0].get_incarnation();
   CompletionQueue next_queue = create_subscriber(nodes_[1]);

@@ -302,6 +302,10 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
   const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
   if (is_ambiguous || may_be_retained ||
       queues_.find_holder(resource.queues, range, conflicting_modes, blocks_adoption) != 0) {
+    // No other request reaches the holders of a frozen resource before the recovery has ended.
+    if (request.has_flag(kNotifyBlockers)) {
+      queues_.notify_blockers(resource.queues, lock, request.mode);
+    }
     refuse_request(lock, request);
   } else {
     const bool has_replaced_lock = is_guard && end_replaced_lock(lock, adoption, request.mode);
