@@ -29,6 +29,12 @@ def test_open_loop_answers_every_order():
     report = run_report("--duration 1 --rate 100")
     assert 50 < report["booking_latency_ms"]["count"] < 200
     assert report["failed_count"] == report["audit"]["unconfirmed_ticket_count"] == 0
+    assert report["page_received_count"] > 0 and report["page_write_count"] == 0
+
+
+def test_baseline_moves_pages_through_the_disk():
+    report = run_report("--duration 2 --resources 64 --pages-through-disk --fault restart:1@0.5")
+    assert report["page_received_count"] == 0 and report["page_write_count"] > 0
 
 
 @pytest.mark.parametrize("faults", [

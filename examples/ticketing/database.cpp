@@ -22,6 +22,8 @@ constexpr interlock::TransactionOptions kDdlOptions = {.label = "alter table", .
 // The order fails if a failed server holds the seat, so that the buyer can choose another.
 constexpr RequestOptions kSeatLockOptions = {.fail_if_retained = true};
 constexpr RequestOptions kTableLockOptions;
+// Of the concurrent page writes of a checkpoint, each of which delays the servers' log writes.
+constexpr std::size_t kBackgroundWriteCount = 4;
 
 }  // namespace
 
@@ -43,7 +45,7 @@ Task<> Database::close_database() {
   while (is_checkpoint_running_) {
     co_await checkpoint_ended_.wait();
   }
-  co_await run_checkpoint(log_.get_applied_lsn());
+  co_await run_checkpoint(log_.get_applied_lsn(), kMaxConcurrentPageCount);
   co_await cache_.evict_all_pages();
   exit_on_error(loop_.get_lock_queue().release(log_lock_, {}, nullptr));
 }
@@ -109,18 +111,21 @@ Task<StatusCode> Database::hold_lock(Transaction& transaction, std::string_view 
   co_return event.status;
 }
 
+// Requests the seats' locks at once. Returns one of the failures, if there is any.
 Task<StatusCode> Database::lock_seats(Transaction& transaction, const Booking& booking, Mode mode) {
-  if (options_.test.skips_row_locks) {
-    co_return StatusCode::ok;
-  }
-  for (const SeatId seat : booking.get_seats()) {
-    const std::string name = get_seat_lock_name(seat);
-    const StatusCode status = co_await hold_lock(transaction, name, mode, kSeatLockOptions);
-    if (status != StatusCode::ok) {
-      co_return status;
+  StatusCode status = StatusCode::ok;
+  const auto lock_seat = [&](std::size_t index) -> Task<> {
+    const std::string name = get_seat_lock_name(booking.seats.at(index));
+    const StatusCode seat_status = co_await hold_lock(transaction, name, mode, kSeatLockOptions);
+    if (seat_status != StatusCode::ok && status == StatusCode::ok) {
+      status = seat_status;
+      // The other requests may wait for a transaction that waits for this one to roll back.
+      exit_on_error(transaction.cancel_requests().get_status());
     }
-  }
-  co_return StatusCode::ok;
+  };
+  const std::size_t count = options_.test.skips_row_locks ? 0 : booking.seat_count;
+  co_await run_concurrently(count, count, lock_seat);
+  co_return status;
 }
 
 // The seats' locks last from the check until the pages have the booking. The pages themselves may
@@ -150,9 +155,10 @@ Task<Database::Attempt> Database::try_booking(Transaction& transaction, const Bo
     co_return attempt;
   }
   const Page* schema = co_await cache_.read_page(kSchemaVersion.get_page_id(0), Mode::PR);
-  // A seat is sold once, so its only change is its first.
-  const Ticket ticket = {booking, kSchemaVersion.read_row(*schema, 0), 1};
+  const Ticket ticket = {booking, kSchemaVersion.read_row(*schema, 0), loop_.issue_commit_number()};
+  Task<const Page*> prefetch = cache_.read_page(kTickets.get_page_id(booking.id), Mode::EX);
   const Lsn lsn = co_await log_.append_record(ticket);
+  co_await prefetch;
   co_await apply_booking(ticket, lsn);
   co_return attempt;
 }
@@ -190,7 +196,8 @@ Task<Database::Attempt> Database::try_schema_change(Transaction& transaction) {
 Task<> Database::run_checkpoints() {
   is_checkpoint_running_ = true;
   while (log_.get_applied_lsn() - log_.get_start_lsn() >= 2 * options_.checkpoint_record_count) {
-    co_await run_checkpoint(log_.get_applied_lsn() - options_.checkpoint_record_count);
+    co_await run_checkpoint(log_.get_applied_lsn() - options_.checkpoint_record_count,
+                            kBackgroundWriteCount);
     ++checkpoint_count_;
   }
   is_checkpoint_running_ = false;
@@ -198,8 +205,8 @@ Task<> Database::run_checkpoints() {
 }
 
 // Transactions continue meanwhile.
-Task<> Database::run_checkpoint(Lsn lsn) {
-  co_await cache_.write_pages_below(lsn);
+Task<> Database::run_checkpoint(Lsn lsn, std::size_t max_concurrency) {
+  co_await cache_.write_pages_below(lsn, max_concurrency);
   co_await log_.drop_records(lsn);
 }
 

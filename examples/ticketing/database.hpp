@@ -51,7 +51,7 @@ class Database {
   Task<> apply_booking(const Ticket& ticket, Lsn lsn);
   Task<Attempt> try_schema_change(interlock::Transaction& transaction);
   Task<> run_checkpoints();
-  Task<> run_checkpoint(Lsn lsn);
+  Task<> run_checkpoint(Lsn lsn, std::size_t max_concurrency);
 
   EventLoop& loop_;
   PageCache& cache_;

@@ -68,6 +68,12 @@ void EventLoop::spawn(Task<> task) {
   tasks_.push_back(std::move(task));
 }
 
+interlock::CommitNumber EventLoop::issue_commit_number() {
+  const interlock::Result<interlock::CommitNumber> number = node_.issue_commit_number();
+  exit_on_error(number.get_status());
+  return number.is_ok() ? *number : 0;  // After `fenced`, the number reaches no disk or member.
+}
+
 template <typename Submit>
 Task<> EventLoop::run_disk_operation(Submit submit) {
   for (unsigned attempt_index = 0;; ++attempt_index) {
@@ -140,7 +146,8 @@ void EventLoop::handle_event(const Event& event) {
   if (event.type != EventType::granted && event.type != EventType::failed &&
       event.type != EventType::disk_completed) {
     handle_notice_(event);
-  } else if (auto* completion = static_cast<Completion*>(event.context)) {
+  } else if (event.context != nullptr && std::bit_cast<std::uintptr_t>(event.context) % 2 == 0) {
+    auto* completion = static_cast<Completion*>(event.context);
     completion->event = event;
     schedule(completion->coroutine);
   }

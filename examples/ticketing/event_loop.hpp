@@ -4,6 +4,7 @@
 // and no caller handles `fenced`. Not thread-safe.
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <functional>
 #include <interlock/interlock.hpp>
@@ -30,8 +31,14 @@ class EventLoop {
   ~EventLoop();
 
   interlock::Node& get_node() { return node_; }
-  // For the calls that produce no awaited event. Their context must be null.
+  // For the calls that produce no awaited event. Their context must be null, or a tag.
   interlock::CompletionQueue& get_lock_queue() { return lock_queue_; }
+  // A tag is odd, and so differs from the context of each awaited operation.
+  static void* make_tag(std::uintptr_t number) { return std::bit_cast<void*>(2 * number + 1); }
+  static std::uintptr_t get_tag_number(void* tag) { return std::bit_cast<std::uintptr_t>(tag) / 2; }
+
+  // Above the number of each earlier holder of this server's locks.
+  interlock::CommitNumber issue_commit_number();
 
   // Waits for events, and runs the coroutines that can continue. Returns false once fenced.
   bool run_iteration();

@@ -18,8 +18,10 @@ using interlock::StatusCode;
 
 constexpr std::size_t kMaxConcurrentRebuildCount = 256;
 constexpr std::size_t kProvisionalUnrecoveredCount = 256;
-// The handler must not wait for a recovery, since that may be its own next task.
-constexpr interlock::RequestOptions kPageLockOptions = {.fail_if_retained = true};
+// The handler must not wait for a recovery, since that may be its own next task. Even NL waits on
+// a frozen name.
+constexpr interlock::RequestOptions kNullLockOptions = {.timeout = std::chrono::milliseconds(20)};
+constexpr interlock::RequestOptions kConversionOptions = {.fail_if_retained = true};
 
 class Recovery {
  public:
@@ -87,8 +89,12 @@ class Recovery {
     const Page old_page = page;
     logs_.visit_tickets(id, [&](const Ticket& ticket) { redo_booking(ticket, id, page); });
     result_.rebuilt_page_count += page != old_page;
+    const CommitNumber version = loop_.issue_commit_number();
+    set_page_version(page, version);
     co_await loop_.write_disk_durably(get_page_offset(id), page);
-    release_lock(lock);
+    exit_on_error(loop_.get_node().confirm_page_written(get_page_lock_name(id), version));
+    const interlock::ReleaseData data = {.page = interlock::PageImage{page, version, true}};
+    release_lock(lock, {.release_data = &data});
     logs_.visit_tickets(id, [&](const Ticket& ticket) {
       test_options_.on_fault_point(FaultPoint::after_page_rebuild, ticket.booking, server_);
     });
@@ -123,16 +129,22 @@ class Recovery {
            node.get_membership().unrecovered.size() >= kProvisionalUnrecoveredCount;
   }
 
-  // Takes EX from the member that holds the name, or adopts it if that member fails too.
+  // Takes EX from the member that holds the name. A refused adoption has notified that member, but
+  // only a queued conversion gets a page that the members keep passing on. Only an adoption gets
+  // one whose holder fails too, or whose name a second failure has frozen.
   Task<LockId> take_lock(std::string name) {
     LockId lock = LockId::none;
     const auto request_null_lock = [&](CompletionQueue& queue, void* context) {
-      return queue.request_lock(nullptr, name, Mode::NL, kPageLockOptions, context);
+      return queue.request_lock(nullptr, name, Mode::NL, kNullLockOptions, context);
     };
     const auto request_conversion = [&](CompletionQueue& queue, void* context) {
-      return queue.request_conversion(lock, Mode::EX, kPageLockOptions, context);
+      return queue.request_conversion(lock, Mode::EX, kConversionOptions, context);
     };
     for (;;) {
+      const std::optional<LockId> adopted_lock = co_await adopt_lock(name);
+      if (adopted_lock) {
+        co_return *adopted_lock;
+      }
       Event event = co_await loop_.request_lock(request_null_lock);
       if (event.status == StatusCode::ok) {
         lock = event.lock;
@@ -143,16 +155,12 @@ class Recovery {
       }
       release_lock(std::exchange(lock, LockId::none));
       co_await loop_.back_off(0);
-      const std::optional<LockId> adopted_lock = co_await adopt_lock(name);
-      if (adopted_lock) {
-        co_return *adopted_lock;
-      }
     }
   }
 
-  void release_lock(LockId lock) {
+  void release_lock(LockId lock, const interlock::ReleaseOptions& options = {}) {
     if (lock != LockId::none) {
-      exit_on_error(loop_.get_lock_queue().release(lock, {}, nullptr));
+      exit_on_error(loop_.get_lock_queue().release(lock, options, nullptr));
     }
   }
 

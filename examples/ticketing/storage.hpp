@@ -16,7 +16,7 @@ using PageId = std::uint32_t;
 // Log sequence number: the index of a record in its server's log. It never decreases.
 using Lsn = std::uint64_t;
 // Of two bookings that lock the same row, the later one has the higher number.
-using CommitNumber = std::uint64_t;
+using interlock::CommitNumber;
 
 inline constexpr interlock::NodeId kMaxServerCount = 16;
 inline constexpr BookingId kNoBooking = 0;
