@@ -23,7 +23,7 @@ class PortTableTest : public testing::Test {
 
   PortTable ports_;
   ClientState client_{
-      0, std::make_shared<ClientChannel>(ClientChannel::create_doorbell()), {}, ports_};
+      0, std::make_shared<ClientChannel>(ClientChannel::create_doorbell()), {}, {}, ports_};
   Port& port_ = ports_.add_port(client_, get_ring(1));
 };
 
