@@ -64,6 +64,18 @@ def test_running_nodes_make_tokens_rise_on_new_and_former_hosts(cluster, command
     assert tokens == sorted(set(tokens))
 
 
+def test_commit_number_rises_through_a_restore(cluster):
+    with cluster.connect(0) as client:
+        number = int(client.run_command("COMMITNUMBER.ISSUE"))
+    incarnation = cluster.get_info(0)["incarnation"]
+    run_command(select_disk_host(cluster, "first"), "restore", cluster.backup_file)
+    cluster.start_disk()
+    wait_until(lambda: cluster.get_info(0).get("incarnation", 0) not in (0, incarnation),
+               "node 0 has rejoined")
+    with cluster.connect(0) as client:
+        assert int(client.run_command("COMMITNUMBER.GET")) > number
+
+
 def test_restore_without_any_state_needs_the_highest_token(cluster):
     for host_name in ("first", "second"):
         token = get_next_token(cluster)

@@ -22,6 +22,14 @@ from support.waiting import TIMEOUT, wait_until
 HANDLER_SETTINGS = FAULT_TIMING + "[sessions]\nhas_recovery_handler = true\n"
 
 
+@pytest.fixture(name="cluster", scope="module")
+def start_cluster_without_demotions():
+    """On a busy host, a demotion would turn `current` into `copy_or_disk`."""
+    with start_fault_cluster(2, "[timing]\nsuspicion_timeout_ms = 30000\n"
+                                "[policy]\nis_demotion_enabled = false\n") as cluster:
+        yield cluster
+
+
 def connect(cluster, node_id):
     return interlock.Client(cluster.get_socket_file(node_id))
 
@@ -83,8 +91,7 @@ def test_socket_refuses_invalid_page_commands(cluster, name):
     assert client.run_command("PAGE.UNWRITTEN") == []
 
 
-def test_c_program_passes(create_cluster):
-    cluster = create_cluster(2).start()
+def test_c_program_passes(cluster):
     result = subprocess.run(
         [BINARY.with_name("c_page_test"), cluster.get_socket_file(0), cluster.get_socket_file(1)],
         capture_output=True, text=True, timeout=TIMEOUT, check=False)

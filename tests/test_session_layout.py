@@ -16,9 +16,11 @@ pytestmark = pytest.mark.release_only  # It runs no binary.
 
 LAYOUT_DIRECTORY = REPOSITORY / "tests/session_layout"
 SOURCE = """#include "session/layout.hpp"
+#include "session/data_slot.hpp"
 using namespace interlock::detail;
 int size = sizeof(NodePage) + sizeof(ClientHeader) + sizeof(SessionBlock) + sizeof(QueueBlock) +
-           sizeof(Operation);
+           sizeof(Operation) + sizeof(DataSlot) + sizeof(DataSlotAddress) +
+           sizeof(UnwrittenPageReply);
 """
 # Each side has objects of these types for itself.
 UNSHARED_TYPES = ("SessionError", "Segment", "SubmissionWriter", "SubmissionReader")

@@ -95,6 +95,7 @@ RequestOptions convert_conversion_options(const interlock_request_options* optio
   if (read_struct(options).ranges != nullptr) {
     throw std::invalid_argument("a conversion cannot have ranges: the lock keeps its range");
   }
+  // NOLINTNEXTLINE(performance-move-const-arg): the result must refer to the caller's `storage`.
   return convert_options(options, std::move(storage));
 }
 

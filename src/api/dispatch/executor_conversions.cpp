@@ -109,13 +109,17 @@ bool OperationExecutor::defer_conversion(HandleBinding& binding, Conversion& con
   }
   ++conversion.deferred_count;
   binding.has_deferred_conversion = true;
+  defer_transaction_end(binding);
+  static_cast<void>(engine_.set_deferred_down_conversion(binding.get_lock(engine_), true));
+  return true;
+}
+
+void OperationExecutor::defer_transaction_end(const HandleBinding& binding) {
   if (const PoolIndex transaction = client_.conversions.get_transaction(binding);
       client_.bindings.contains(transaction) &&
       client_.bindings[transaction].type == BindingType::transaction) {
     client_.bindings[transaction].has_deferred_conversion = true;
   }
-  static_cast<void>(engine_.set_deferred_down_conversion(binding.get_lock(engine_), true));
-  return true;
 }
 
 void OperationExecutor::end_deferral(HandleBinding& binding, Conversion& conversion) {

@@ -29,6 +29,8 @@ Status OperationExecutor::attach_page() {
   if (!*has_locks) {
     client_.write_barrier.begin_write(scope);
     ++client_.disk_operation_count;
+    // The end of its transaction would otherwise release the lock first.
+    defer_transaction_end(*client_.find_binding(operation_.lock, BindingType::lock));
   }
   return {};
 }

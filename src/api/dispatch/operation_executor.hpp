@@ -89,6 +89,9 @@ class OperationExecutor {
   Status start_conversion(HandleBinding& binding);
   // Returns whether this conversion has to wait for earlier writes.
   bool defer_conversion(HandleBinding& binding, Conversion& conversion);
+  // The end of the transaction of the lock `binding`, if any, then follows the writes of all
+  // queues.
+  void defer_transaction_end(const HandleBinding& binding);
   // This conversion has left the WriteBarrier, or will do nothing there.
   void end_deferral(HandleBinding& binding, Conversion& conversion);
   // Gives this deferred conversion its outcome. A down-conversion is granted, and still runs after

@@ -1,4 +1,6 @@
 // Value blocks and pages in grants and releases, and commit numbers, embedded and attached.
+#include <random>
+
 #include "runtime/fault_injection.hpp"
 #include "runtime/testing/attachment.hpp"
 
@@ -27,7 +29,10 @@ ReleaseData make_page_data(std::string_view bytes, std::uint64_t version, bool i
 class PageTest : public ClusterFixture, public testing::WithParamInterface<bool> {
  protected:
   PageTest()
-      : ClusterFixture([](ClusterConfig& config) { config.limits.max_page_memory_mib = 4; }) {}
+      : ClusterFixture([](ClusterConfig& config) {
+          config.limits.max_page_memory_mib = 4;
+          config.policy.is_demotion_enabled = false;  // A takeover would erase stamps.
+        }) {}
 
   void SetUp() override {
     open_nodes();
@@ -37,7 +42,7 @@ class PageTest : public ClusterFixture, public testing::WithParamInterface<bool>
   }
 
   Node& get_node(NodeId id) { return GetParam() ? attached_nodes_[id] : nodes_[id]; }
-  CompletionQueue create_queue(NodeId id) { return get_value(get_node(id).create_queue()); }
+  CompletionQueue open_queue(NodeId id) { return get_value(get_node(id).create_queue()); }
   Lock lock_page(NodeId id, std::string_view name, Mode mode, PageFrame& frame) {
     return get_value(get_node(id).acquire(name, mode, {.grant_data = &frame.data}));
   }
@@ -70,8 +75,8 @@ TEST_P(PageTest, PageThatWasReleasedWithoutWaiterReachesLaterReaders) {
 }
 
 TEST_P(PageTest, DownConversionPassesPageAndValueAndEarlierHolderLearnsOfTheWrite) {
-  CompletionQueue holder_queue = create_queue(0);
-  CompletionQueue waiter_queue = create_queue(1);
+  CompletionQueue holder_queue = open_queue(0);
+  CompletionQueue waiter_queue = open_queue(1);
   const LockId holder =
       get_value(holder_queue.request_lock(nullptr, "page", Mode::EX, {}, nullptr));
   skip_to_event(holder_queue, EventType::granted);
@@ -130,7 +135,7 @@ TEST_P(PageTest, InvalidationLeavesTheNewestCopyButNoProof) {
   EXPECT_EQ(frame.get_page(), "second");
 
   EXPECT_OK(get_node(2).confirm_page_written("page", 2));
-  CompletionQueue queue = create_queue(2);
+  CompletionQueue queue = open_queue(2);
   EXPECT_OK(queue.read_page(lock.get_id(), frame.data, &frame));
   const Event event = take_event(queue);
   EXPECT_EQ(event.type, EventType::page_read);
@@ -197,7 +202,7 @@ TEST_P(PageTest, FullMemoryRefusesOnlyUnwrittenPagesAndABurstPassesTheWindow) {
   }
   EXPECT_EQ(page_count, 64);  // 4 MiB, at 65 KiB each.
 
-  CompletionQueue queue = create_queue(1);
+  CompletionQueue queue = open_queue(1);
   std::deque<PageFrame> frames(page_count + 1);
   for (std::size_t index = 0; index < frames.size(); ++index) {
     EXPECT_OK(queue.request_lock(nullptr, fmt::format("page/{}", index), Mode::PR,
@@ -220,7 +225,7 @@ TEST_P(PageTest, GrantThatAwaitsItsPageKeepsTheOrderOfEvents) {
   write_page(0, "@1/page", make_page_data("bytes", 1));
   EXPECT_OK(acquire_lock(1, "@1/page").release());
   set_send_delay(nodes_[0], 50ms);
-  CompletionQueue queue = create_queue(1);
+  CompletionQueue queue = open_queue(1);
   PageFrame frame;
   const LockId lock = get_value(
       queue.request_lock(nullptr, "@1/page", Mode::PR, {.grant_data = &frame.data}, nullptr));
@@ -242,8 +247,8 @@ TEST_P(PageTest, GrantThatAwaitsItsPageKeepsTheOrderOfEvents) {
 }
 
 TEST_P(PageTest, OnlyItsOwnReleaseWaitsForThePagesLocks) {
-  CompletionQueue queue = create_queue(0);
-  CompletionQueue other_queue = create_queue(0);
+  CompletionQueue queue = open_queue(0);
+  CompletionQueue other_queue = open_queue(0);
   Lock page_lock = get_value(get_node(0).acquire("@1/page", Mode::EX));
   Lock row_lock = get_value(get_node(0).acquire("@0/row", Mode::EX));
   set_blocked_peers(nodes_[0], get_node_bit(1));
@@ -260,6 +265,66 @@ TEST_P(PageTest, OnlyItsOwnReleaseWaitsForThePagesLocks) {
   PageFrame frame;
   EXPECT_OK(lock_page(2, "@1/page", Mode::PR, frame).release());
   EXPECT_EQ(frame.get_page(), "bytes");
+}
+
+TEST_P(PageTest, EndOfTheTransactionAlsoWaitsForThePagesLocks) {
+  CompletionQueue queue = open_queue(0);
+  Transaction transaction = get_value(get_node(0).begin_transaction());
+  const LockId lock = get_value(transaction.acquire("@1/page", Mode::EX));
+  set_blocked_peers(nodes_[0], get_node_bit(1));
+  const ReleaseData data = make_page_data("bytes", 1);
+  EXPECT_OK(queue.release(lock, {.release_data = &data}, nullptr));
+  EXPECT_OK(queue.end_transaction(transaction, {}, nullptr));
+  EXPECT_EQ(get_node(0).get_statistics().transaction_count, 1);
+  set_blocked_peers(nodes_[0], 0);
+  EXPECT_TRUE(wait_until([&] { return get_node(0).get_statistics().transaction_count == 0; }));
+}
+
+TEST_P(PageTest, EveryGrantHasTheLatestPageAmongCancelsAndTimeouts) {
+  constexpr std::uint64_t kFinalVersion = 1500;
+  std::atomic<std::uint64_t> latest_version = 1;
+  const auto make_bytes = [](std::uint64_t version) { return fmt::format("{:>8192}", version); };
+  write_page(0, "page", make_page_data(make_bytes(1), 1));
+  const auto run_session = [&](NodeId index) {
+    Node& node = get_node(index % kNodeCount);
+    PageFrame frame;
+    CompletionQueue queue = open_queue(index % kNodeCount);
+    const Lock lock = get_value(node.acquire("page", Mode::NL, {}, &queue));
+    const auto take_outcome = [&queue] {
+      Event event = take_event(queue);
+      while (event.type != EventType::granted && event.type != EventType::failed) {
+        event = take_event(queue);
+      }
+      return event.type;
+    };
+    for (std::minstd_rand random(index + 1); latest_version < kFinalVersion;) {
+      const Mode mode = random() % 3 == 0 ? Mode::PR : Mode::EX;
+      const RequestOptions options{.timeout = random() % 4 == 0 ? 100us : kTestTimeout,
+                                   .grant_data = &frame.data};
+      EXPECT_OK(queue.request_conversion(lock.get_id(), mode, options, nullptr));
+      if (random() % 4 == 0) {
+        EXPECT_OK(node.cancel(lock.get_id()));
+      }
+      if (take_outcome() == EventType::failed) {
+        continue;
+      }
+      while (frame.data.page_state == PageState::unknown) {  // The host is busy.
+        ASSERT_TRUE(node.read_page(lock.get_id(), frame.data).is_ok());
+      }
+      EXPECT_EQ(frame.data.page_state, PageState::current);
+      EXPECT_TRUE(frame.get_page() == make_bytes(latest_version));
+      const std::string bytes = mode == Mode::EX ? make_bytes(++latest_version) : "";
+      const ReleaseData data = make_page_data(bytes, latest_version);
+      EXPECT_OK(queue.request_conversion(
+          lock.get_id(), Mode::NL, {.release_data = mode == Mode::EX ? &data : nullptr}, nullptr));
+      EXPECT_EQ(take_outcome(), EventType::granted);
+    }
+  };
+  std::vector<std::jthread> threads;
+  threads.reserve(kNodeCount + 2);
+  for (NodeId index = 0; index < kNodeCount + 2; ++index) {
+    threads.emplace_back(run_session, index);
+  }
 }
 
 TEST_P(PageTest, FailedRequestLeavesGrantDataUntouched) {
@@ -280,7 +345,7 @@ TEST_P(PageTest, DestroyedQueueWritesNoGrantData) {
   PageFrame frame;
   std::array<std::byte, 512> disk_buffer{};
   {
-    CompletionQueue queue = create_queue(0);
+    CompletionQueue queue = open_queue(0);
     EXPECT_OK(queue.request_lock(nullptr, "page", Mode::PR, {.grant_data = &frame.data}, nullptr));
     PageFrame other_frame;
     EXPECT_OK(lock_page(0, "page", Mode::PR, other_frame).release());
