@@ -8,6 +8,7 @@
 #include "dispatch/lockspace_pages.hpp"
 #include "dispatch/recovery_handlers.hpp"
 #include "dispatch/upgrade_publisher.hpp"
+#include "protocol/fair_share.hpp"
 
 namespace interlock::detail {
 
@@ -69,6 +70,8 @@ struct DispatchContext {
   std::deque<CompletedWrite> completed_writes{};
   bool is_leaving = false;
   QuiescePhase quiesce_phase = QuiescePhase::none;
+  // The sending and answering of a request cost the engines three times as much as its dispatch.
+  FairShare fair_share{/*cost_factor=*/4};
   QualifiedNameBuffer name_buffer{};  // Of the running operation.
 };
 

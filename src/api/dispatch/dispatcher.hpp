@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "dispatch/dispatch_context.hpp"
-#include "protocol/fair_share.hpp"
 #include "transport/poller.hpp"
 
 namespace interlock::detail {
@@ -154,8 +153,7 @@ class Dispatcher final : private RequesterObserver {
   std::vector<Connection*> embedded_connections_;
   std::uint64_t record_revision_ = 0;
   LockspaceTable lockspaces_;  // As last applied.
-  // The sending and answering of a request cost the engines three times as much as its dispatch.
-  FairShare fair_share_{/*cost_factor=*/4};
+  FairShare& fair_share_ = context_.fair_share;
   MonotonicTime resume_time_ = kNever;
   bool may_pause_embedded_clients_ = true;
   std::vector<Event> node_events_;

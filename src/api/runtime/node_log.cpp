@@ -80,7 +80,8 @@ void NodeLog::log_thrashing_period(const Engine& engine, MonotonicTime now) {
                   engine.get_statistics().thrashing_refusal_count);
   }
   if (period) {
-    logger_->warn("thrashing period began, after {}", describe_deadlock(period->notice));
+    logger_->warn("thrashing period began, after {}",
+                  describe_deadlock(period->notice, engine.get_lockspaces()));
   }
 }
 

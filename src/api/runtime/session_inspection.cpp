@@ -2,8 +2,38 @@
 
 namespace interlock::detail {
 
+namespace {
+
+admin::LockspaceReport report_lockspace(const DispatchContext& context, LockspaceId lockspace) {
+  const Engine& engine = context.engine;
+  LockspaceUsage usage = engine.get_lockspace_usage(lockspace);
+  context.active_sessions.add_usage(lockspace, usage);
+  const LockspaceLimits limits = engine.get_lockspace_limits(lockspace);
+  return {.name = engine.get_lockspaces().get_definition(lockspace).name,
+          .lock_count = usage.get_quota_lock_count(),
+          .max_lock_count = limits.max_lock_count,
+          .transaction_count = usage.transaction_count,
+          .max_transaction_count = limits.max_transaction_count,
+          .pending_request_count = usage.pending_request_count,
+          .max_pending_request_count = limits.max_pending_request_count,
+          .orphan_count = usage.guard_count,
+          .request_count = usage.request_count,
+          .deadlock_count = usage.deadlock_count,
+          .timeout_count = usage.timeout_count,
+          .retryable_count = usage.retryable_count,
+          .limit_refusal_count = usage.limit_refusal_count,
+          .dispatch_time = context.fair_share.get_used_time(lockspace),
+          .is_thrashing = engine.is_thrashing(lockspace)};
+}
+
+}  // namespace
+
 void report_sessions(const DispatchContext& context, const admin::StatusQuery& query,
                      admin::NodeReport& report) {
+  for (LockspaceId lockspace = 0; lockspace < context.engine.get_lockspaces().get_lockspace_count();
+       ++lockspace) {
+    report.lockspaces.value.push_back(report_lockspace(context, lockspace));
+  }
   report.is_quiescing.value = context.quiesce_phase != QuiescePhase::none;
   if (!query.includes_keys) {
     return;

@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "base/time.hpp"
 #include "protocol/frame.hpp"
+#include "protocol/validation.hpp"
 
 namespace interlock::deadlock {
 
@@ -28,11 +29,12 @@ struct ThrashingNotice {
 };
 
 // For the log and `interlock status`.
-inline std::string describe_deadlock(const ThrashingNotice& notice) {
+inline std::string describe_deadlock(const ThrashingNotice& notice,
+                                     const LockspaceTable& lockspaces) {
   return fmt::format(
       "a deadlock with request_count={} chained_count={}; victim transaction={} label={} name={}",
       notice.request_count, notice.chained_count, format_transaction_id(notice.transaction),
-      quote_text(escape_bytes(notice.label)), quote_text(escape_bytes(notice.name)));
+      quote_text(escape_bytes(notice.label)), format_qualified_name(lockspaces, notice.name));
 }
 
 }  // namespace interlock::deadlock

@@ -94,4 +94,18 @@ Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& defini
   return {};
 }
 
+void carry_over_lockspaces(const MembershipRecord& newest, MembershipRecord& record) {
+  const LockspaceTable& restored = record.lockspaces.value;
+  const LockspaceTable& table = newest.lockspaces.value;
+  const bool is_extension =
+      restored.is_empty() ||
+      (restored.marker == table.marker &&
+       std::ranges::mismatch(restored.definitions, table.definitions, {},
+                             &LockspaceDefinition::name, &LockspaceDefinition::name)
+               .in1 == restored.definitions.end());
+  if (is_extension && record.protocol_version >= kLockspaceProtocolVersion) {
+    record.lockspaces = newest.lockspaces;
+  }
+}
+
 }  // namespace interlock

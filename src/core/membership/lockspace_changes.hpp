@@ -26,4 +26,8 @@ Status validate_lockspaces(const LockspaceTable& table);
 Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& definition,
                      LockspaceMarkerSeed seed);
 
+// Gives a restored `record` the lockspaces of `newest`, unless its lock log may have names that
+// those would not explain.
+void carry_over_lockspaces(const MembershipRecord& newest, MembershipRecord& record);
+
 }  // namespace interlock

@@ -1,3 +1,3 @@
 add_library(interlock_protocol INTERFACE)
 target_link_libraries(interlock_protocol INTERFACE interlock_base)
-interlock_add_test(protocol SOURCES codec_test.cpp LIBRARIES interlock_protocol)
+interlock_add_test(protocol SOURCES codec_test.cpp lockspace_test.cpp LIBRARIES interlock_protocol)

@@ -65,11 +65,17 @@ class FairShare {
     return accounts_[lockspace].paid_time;
   }
 
+  // The sum of its charges.
+  Duration get_used_time(LockspaceId lockspace) const {
+    return lockspace < accounts_.size() ? accounts_[lockspace].used_time : Duration();
+  }
+
   // `lockspace` has run for `duration` in this round.
   void charge_time(LockspaceId lockspace, Duration duration) {
     Account& account = accounts_[lockspace];
     const LockspaceMask bit = get_lockspace_bit(lockspace);
     charged_lockspaces_ |= bit;
+    account.used_time += duration;
     const auto share_sum = static_cast<std::int64_t>(
         recent_share_sum_ + ((recent_lockspaces_ & bit) != 0 ? 0 : account.share));
     // A single preemption must not use up the credit of a lockspace that is within its share.
@@ -84,6 +90,7 @@ class FairShare {
     MonotonicTime activity_time = MonotonicTime::min();
     // Its share of the time until then covers all its charges.
     MonotonicTime paid_time = MonotonicTime::min();
+    Duration used_time{};
   };
 
   int cost_factor_;

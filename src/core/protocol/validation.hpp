@@ -44,6 +44,14 @@ inline Status validate_lockspace_name(std::string_view name) {
              : Status();
 }
 
+// For a log line. Returns the quoted name, and then its lockspace unless that is the default one.
+inline std::string format_qualified_name(const LockspaceTable& table, std::string_view name) {
+  const LockspaceId lockspace = table.get_lockspace(name);
+  return quote_text(escape_bytes(table.remove_tag(name))) +
+         (lockspace != kDefaultLockspace ? " lockspace=" + table.get_definition(lockspace).name
+                                         : "");
+}
+
 inline Status make_limit_error(std::string_view lockspace_name, std::string_view limit_name,
                                std::uint32_t limit) {
   return {RetryCause::limit, lockspace_name == kDefaultLockspaceName

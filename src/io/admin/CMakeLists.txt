@@ -17,7 +17,7 @@ set_source_files_properties(node_inspector.cpp PROPERTIES COMPILE_DEFINITIONS
 interlock_add_component(admin_client
   SOURCES client/activity_report.cpp client/blocker_graph.cpp client/blocker_tree.cpp
           client/cluster_client.cpp client/diagnosis.cpp client/formatting.cpp
-          client/report_json.cpp
+          client/lockspace_report.cpp client/report_json.cpp
           client/settings_comparison.cpp client/text_table.cpp client/time_parser.cpp
           client/upgrade_checks.cpp client/voter_diagnosis.cpp
   LIBRARIES interlock_admin interlock_disk nlohmann_json::nlohmann_json)

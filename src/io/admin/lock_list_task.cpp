@@ -1,6 +1,7 @@
 // LocksQuery and WaitsQuery: counts the matching locks, and keeps the first ones.
 #include "admin/lock_scan.hpp"
 #include "admin/lock_tasks.hpp"
+#include "admin/name_filter.hpp"
 #include "admin/ranking.hpp"
 #include "protocol/codec.hpp"
 
@@ -49,9 +50,8 @@ class LockListTask final : public QueryTask {
 }  // namespace
 
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const LocksQuery& query) {
-  const auto matches = [query](const LockDescription& lock) {
-    return (query.is_whole_name ? lock.name == query.prefix
-                                : lock.name.starts_with(query.prefix)) &&
+  const auto matches = [query, table = inspector.get_lockspaces()](const LockDescription& lock) {
+    return matches_name_filter(table, query, lock.name) &&
            (!query.transaction || lock.transaction == *query.transaction) &&
            (!query.selects_orphans_only || lock.is_orphan);
   };

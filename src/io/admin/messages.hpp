@@ -1,7 +1,8 @@
 // The operator protocol: one query and its report per connection. See
 // docs/internals/operator-protocol.md. The order of the fields below is part of the format. A later
 // version may append fields to each query and report, and to each aggregate that has
-// `unknown_fields`; see protocol/codec.hpp.
+// `unknown_fields`; see protocol/codec.hpp. A name or a global ID is a qualified one, except in the
+// filter of a query that has `lockspace`.
 #pragma once
 
 #include <cstdint>
@@ -106,6 +107,28 @@ struct AttachedProcesses {
   bool operator==(const AttachedProcesses&) const = default;
 };
 
+// One lockspace on one node. See LockspaceUsage.
+struct LockspaceReport {
+  std::string name;
+  std::uint64_t lock_count = 0;  // What counts against max_lock_count.
+  std::uint64_t max_lock_count = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t max_transaction_count = 0;
+  std::uint64_t pending_request_count = 0;
+  std::uint64_t max_pending_request_count = 0;
+  std::uint64_t orphan_count = 0;
+  std::uint64_t request_count = 0;
+  std::uint64_t deadlock_count = 0;
+  std::uint64_t timeout_count = 0;
+  std::uint64_t retryable_count = 0;
+  std::uint64_t limit_refusal_count = 0;
+  Duration dispatch_time{};
+  bool is_thrashing = false;
+  UnknownFields unknown_fields;
+
+  bool operator==(const LockspaceReport&) const = default;
+};
+
 struct NodeReport {
   std::string version;
   MonotonicTime time;                       // By the node's own clock.
@@ -145,6 +168,7 @@ struct NodeReport {
   std::uint64_t application_lock_count = 0;  // What counts against max_lock_count.
   AddedField<8, std::vector<AttachedProcesses>> attached_processes;  // Only with includes_keys.
   AddedField<8, bool> is_quiescing;
+  AddedField<8, std::vector<LockspaceReport>> lockspaces;  // By LockspaceId.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }
@@ -197,6 +221,7 @@ struct LocksQuery {
   bool selects_pending_only = false;
   std::uint32_t limit = 0;
   bool selects_orphans_only = false;
+  AddedField<8, std::string> lockspace;  // Empty selects all.
 };
 
 // The queued requests, and those that no master has answered for `unanswered_age`. Oldest first.
@@ -324,7 +349,8 @@ struct HistoryQuery {
   std::int64_t until_ms = 0;
   std::string prefix;
   bool is_whole_name = false;
-  std::string label_part;  // Escaped.
+  std::string label_part;                // Escaped.
+  AddedField<8, std::string> lockspace;  // Empty selects all.
 };
 
 struct PurgeReport {

@@ -114,6 +114,51 @@ void write_locking(MetricsWriter& writer, const NodeReport& report) {
                     report.oldest_wait ? count_seconds(report.oldest_wait->wait_age) : 0.0);
 }
 
+struct LockspaceMetric {
+  std::string_view name;
+  std::string_view help;
+  std::uint64_t LockspaceReport::*field;
+};
+
+constexpr auto kLockspaceMetrics = std::to_array<LockspaceMetric>({
+    {"lockspace_locks", "Locks of each lockspace, held or pending.", &LockspaceReport::lock_count},
+    {"lockspace_max_locks", "Its quota of locks.", &LockspaceReport::max_lock_count},
+    {"lockspace_transactions", "Its open transactions.", &LockspaceReport::transaction_count},
+    {"lockspace_max_transactions", "Its quota of transactions.",
+     &LockspaceReport::max_transaction_count},
+    {"lockspace_pending_requests", "Its requests without an outcome.",
+     &LockspaceReport::pending_request_count},
+    {"lockspace_max_pending_requests", "Its quota of pending requests.",
+     &LockspaceReport::max_pending_request_count},
+    {"lockspace_orphans", "Its orphan locks that this node keeps.", &LockspaceReport::orphan_count},
+    {"lockspace_requests_total", "Its new locks and conversions.", &LockspaceReport::request_count},
+    {"lockspace_deadlocks_total", "Its deadlock victims.", &LockspaceReport::deadlock_count},
+    {"lockspace_timeouts_total", "Its requests that timed out.", &LockspaceReport::timeout_count},
+    {"lockspace_refusals_total", "Its retryable errors.", &LockspaceReport::retryable_count},
+    {"lockspace_limit_refusals_total", "Those of them at a quota or a limit.",
+     &LockspaceReport::limit_refusal_count},
+});
+
+void write_lockspaces(MetricsWriter& writer, const NodeReport& report) {
+  const auto write_family = [&](std::string_view name, std::string_view help, auto&& get_value) {
+    writer.begin_family(name, help);
+    // validate_lockspace_name() admits no character that a label would have to escape.
+    for (const LockspaceReport& lockspace : report.lockspaces.value) {
+      writer.add_sample(fmt::format("{{lockspace=\"{}\"}}", lockspace.name),
+                        std::invoke(get_value, lockspace));
+    }
+  };
+  for (const LockspaceMetric& metric : kLockspaceMetrics) {
+    write_family(metric.name, metric.help, metric.field);
+  }
+  write_family("lockspace_thrashing", "Whether it is in a thrashing period.",
+               &LockspaceReport::is_thrashing);
+  write_family(
+      "lockspace_dispatch_seconds_total",
+      "Time in which the engine ran its operations, while the cluster had several lockspaces.",
+      [](const LockspaceReport& lockspace) { return count_seconds(lockspace.dispatch_time); });
+}
+
 }  // namespace
 
 std::string format_metrics(const NodeReport& report, std::string_view cluster_id, NodeId node) {
@@ -125,6 +170,7 @@ std::string format_metrics(const NodeReport& report, std::string_view cluster_id
                     1);
   write_membership(writer, report);
   write_locking(writer, report);
+  write_lockspaces(writer, report);
   writer.begin_family("grant_latency_seconds", "Time from a request to its grant.", "histogram");
   writer.add_histogram(report.latency_counts, report.latency_sum);
   return writer.take_text();

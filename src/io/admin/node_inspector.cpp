@@ -58,9 +58,7 @@ void read_settings(ClusterConfig config, const Result<ClusterConfig>& current_co
 }  // namespace
 
 NodeReport NodeInspector::make_report(const StatusQuery& query) const {
-  NodeReport report{.version = INTERLOCK_VERSION,
-                    .max_lock_count = config.limits.max_lock_count,
-                    .max_transaction_count = config.limits.max_transaction_count};
+  NodeReport report{.version = INTERLOCK_VERSION};
   if (query.includes_keys) {
     read_keys(config.key_file, report);
     read_settings(config, load_current_config(), node, report);
@@ -86,11 +84,14 @@ NodeReport NodeInspector::make_report(const StatusQuery& query) const {
       gate->revoke_admission(query.claimed_disk_run_id);
     }
     report.has_membership_subscriber = has_membership_subscriber();
+    statistics = engine.get_statistics();  // It collects the counters of the sessions.
     report_sessions(query, report);
-    statistics = engine.get_statistics();
+    report.max_lock_count = engine.get_lockspace_limits(kDefaultLockspace).max_lock_count;
+    report.max_transaction_count =
+        engine.get_lockspace_limits(kDefaultLockspace).max_transaction_count;
     report.application_lock_count = engine.get_application_lock_count();
     if (const std::optional<ThrashingPeriod>& period = engine.get_thrashing_period()) {
-      report.thrashing_deadlock = describe_deadlock(period->notice);
+      report.thrashing_deadlock = describe_deadlock(period->notice, engine.get_lockspaces());
       report.thrashing_age = report.time - period->start_time;
     }
     report.disk_operation_age = engine.get_disk_operation_age();
@@ -137,6 +138,12 @@ std::map<NodeId, Address> NodeInspector::list_member_addresses() const {
     }
   });
   return addresses;
+}
+
+LockspaceTable NodeInspector::get_lockspaces() const {
+  LockspaceTable table;
+  run_on_engine([&table](const Engine& engine) { table = engine.get_lockspaces(); });
+  return table;
 }
 
 Result<ClusterConfig> NodeInspector::load_current_config() const {

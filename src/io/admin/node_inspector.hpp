@@ -73,6 +73,7 @@ struct NodeInspector {
   std::map<NodeId, Address> list_member_addresses() const;
   // Reads config.source_file again. Fails for a pipe, which could block.
   Result<ClusterConfig> load_current_config() const;
+  LockspaceTable get_lockspaces() const;
   LockEntry make_entry(const LockDescription& lock) const;
 };
 

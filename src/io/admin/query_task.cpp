@@ -86,7 +86,8 @@ std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector,
 }
 
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const HistoryQuery& query) {
-  return create_history_task(*inspector.config.find_node(inspector.node), query);
+  return create_history_task(*inspector.config.find_node(inspector.node), query,
+                             inspector.get_lockspaces());
 }
 
 std::unique_ptr<QueryTask> create_task(const NodeInspector& inspector, const QuiesceQuery& query) {

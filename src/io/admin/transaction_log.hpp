@@ -22,7 +22,8 @@ inline std::optional<std::string> describe_transaction(const NodeInspector& insp
   return fmt::format(
       "{} name={} is_pending={} has_blocked={}",
       format_participant(entry.requested_mode ? describe_waiter(entry) : describe_holder(entry)),
-      quote_text(escape_bytes(entry.name)), entry.requested_mode.has_value(), lock->has_blocked);
+      format_qualified_name(engine.get_lockspaces(), entry.name), entry.requested_mode.has_value(),
+      lock->has_blocked);
 }
 
 }  // namespace interlock::admin

@@ -4,6 +4,7 @@
 
 #include "base/status_macros.hpp"
 #include "membership/host_fence.hpp"
+#include "membership/lockspace_changes.hpp"
 #include "membership/record_changes.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/fencing_clock.hpp"
@@ -198,6 +199,7 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   record.excluded_nodes = newest.excluded_nodes;
   record.drained_nodes = newest.drained_nodes;
   record.node_histories = newest.node_histories;
+  carry_over_lockspaces(newest, record);
   validate_record(record);
   metadata.fences.assign(kMaxNodeCount, record.epoch);
   metadata.record = {metadata.record.revision + lost_update_count, encode_record(record)};

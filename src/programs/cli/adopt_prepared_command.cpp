@@ -26,6 +26,7 @@ constexpr Duration kAdopterLeaseMargin = std::chrono::milliseconds(5);
 struct AdoptPreparedOptions {
   std::filesystem::path socket_file;
   std::string global_id;
+  std::string lockspace{kDefaultLockspaceName};
   std::vector<std::string> arguments;
   bool ends_on_success = false;
 };
@@ -110,7 +111,7 @@ Result<int> run_adopter_command(Node& node, const AdoptedTransaction& adopted,
 }
 
 Result<int> adopt_and_run_command(const AdoptPreparedOptions& options) {
-  Result<Node> node = Node::attach(options.socket_file);
+  Result<Node> node = Node::attach(options.socket_file, options.lockspace);
   INTERLOCK_RETURN_IF_ERROR(node.get_status());
   Result<AdoptedTransaction> adopted = node->adopt_prepared_transaction(options.global_id);
   INTERLOCK_RETURN_IF_ERROR(adopted.get_status());
@@ -126,6 +127,7 @@ CommandRunner define_adopt_prepared_command(CLI::App& command) {
   auto options = std::make_shared<AdoptPreparedOptions>();
   command.add_option("--socket", options->socket_file, "The socket of a node on this host")
       ->required();
+  add_lockspace_option(command, options->lockspace, "The lockspace, if it is not the default one");
   command.add_flag("--end", options->ends_on_success,
                    "End the transaction if the command exits with 0");
   command

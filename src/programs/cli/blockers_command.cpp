@@ -19,6 +19,7 @@ constexpr auto kRootColumns = std::to_array<Column>({
     {"BLOCKS", "blocked_request_count"},
     {"HOLDS", "held_mode"},
     {"FOR", "hold_age_ms"},
+    kLockspaceColumn,
     {"ON", "name"},
     kRangeColumn,
     {"HOST", "host"},
@@ -78,8 +79,8 @@ std::string format_waiter(const Json& waiter) {
 }
 
 std::string format_resource(const Json& resource, const std::string& indent) {
-  const std::string title =
-      (indent.empty() ? "" : indent + "blocks ") + format_field(resource, "name");
+  const std::string title = (indent.empty() ? "" : indent + "blocks ") +
+                            format_field(resource, "name") + format_lockspace_suffix(resource);
   if (!resource.contains("waiters")) {
     return fmt::format("{}: {}, not expanded here\n", title,
                        format_count(resource["waiter_count"], "waiter"));

@@ -13,6 +13,7 @@ using namespace admin;
 constexpr auto kCycleColumns = std::to_array<Column>({
     {"TRANSACTION", "transaction"},
     {"NODE", "node"},
+    kLockspaceColumn,
     {"WAITS ON", "name"},
     kRangeColumn,
     {"HELD", "held_mode"},
@@ -86,7 +87,7 @@ std::string format_dot_cycle(const Json& deadlock, std::size_t cycle_index) {
         (index + 1) % cycle.size(),
         request["held_mode"].is_null() ? "" : format_field(request, "held_mode") + " to ",
         format_field(request, "requested_mode"),
-        format_dot_field(request, "name") +
+        format_dot_field(request, "name") + format_lockspace_suffix(request) +
             (request.contains("range") ? " " + format_dot_field(request, "range") : ""));
   }
   return text + "  }\n";
@@ -120,6 +121,7 @@ int show_deadlocks(const DeadlocksOptions& options, ClusterClient& client) {
   if (!options.is_graphviz) {
     return print_node_report(options, client.get_survey(), std::move(report), format_deadlocks);
   }
+  split_qualified_names(get_lockspaces(client.get_survey()), report);
   fmt::print("{}", format_graphviz(report));
   fmt::print(stderr, "{}", format_coverage(report));
   return get_coverage_exit_status(client.get_survey());

@@ -10,6 +10,7 @@ namespace {
 using namespace admin;
 
 constexpr auto kLockColumns = std::to_array<Column>({
+    kLockspaceColumn,
     {"NAME", "name"},
     kRangeColumn,
     {"STATE", "state"},
@@ -50,6 +51,11 @@ int list_locks(const LocksOptions& options, ClusterClient& client) {
         {StatusCode::invalid_argument,
          fmt::format("node {} is neither configured nor a member", *options.node)});
   }
+  if (const Status status =
+          check_lockspace_filter(client.get_survey(), options.query.lockspace.value);
+      !status.is_ok()) {
+    return report_status(status);
+  }
   LockList all;
   for (auto& [node, list] : client.query_nodes(options.query)) {
     all.match_count += list.match_count;
@@ -70,6 +76,7 @@ CommandRunner define_locks_command(CLI::App& command) {
   CommandRunner runner = define_operator_command(
       command, *options, [options](ClusterClient& client) { return list_locks(*options, client); });
   add_name_options(command, options->query.prefix, options->query.is_whole_name);
+  add_lockspace_option(command, options->query.lockspace.value, "Only the locks of this lockspace");
   add_node_option(command, "--node", options->node, "Only the locks that this node requested");
   add_transaction_option(command, "--transaction,--txn", options->query.transaction,
                          "Only the locks of this transaction");

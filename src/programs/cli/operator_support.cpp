@@ -8,6 +8,7 @@
 #include "admin/node_exchange.hpp"
 #include "base/text.hpp"
 #include "cli/acceptance_survey.hpp"
+#include "protocol/lockspace_access.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -123,6 +124,33 @@ void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_nam
   add_name_option(command, prefix, is_whole_name, false)->excludes(name_option);
 }
 
+void add_lockspace_option(CLI::App& command, std::string& lockspace,
+                          const std::string& description) {
+  const auto set_lockspace = [&lockspace](const std::string& text) {
+    if (const Status status = validate_lockspace_name(text); !status.is_ok()) {
+      throw CLI::ValidationError("--lockspace", status.get_message());
+    }
+    lockspace = text;
+  };
+  command.add_option_function<std::string>("--lockspace", set_lockspace, description)
+      ->type_name("NAME");
+}
+
+Result<std::string> survey_and_qualify_name(admin::ClusterClient& client,
+                                            std::string_view lockspace, std::string_view name) {
+  client.survey_cluster();
+  const LockspaceTable& table = admin::get_lockspaces(client.get_survey());
+  const Result<LockspaceId> id = require_lockspace(table, lockspace);
+  INTERLOCK_RETURN_IF_ERROR(id.get_status());
+  return table.qualify_name(*id, name);
+}
+
+Status check_lockspace_filter(const admin::Survey& survey, std::string_view lockspace) {
+  return lockspace.empty()
+             ? Status()
+             : require_lockspace(admin::get_lockspaces(survey), lockspace).get_status();
+}
+
 std::string format_owner(const Json& lock) {
   const std::string label = lock["label"];
   return fmt::format("{} on node {}{}, pid {} on {}", admin::format_field(lock, "transaction"),
@@ -141,6 +169,7 @@ void print_report(const OperatorOptions& options, const Json& report,
 
 int print_node_report(const OperatorOptions& options, const admin::Survey& survey, Json report,
                       const TextFormatter& format_text) {
+  admin::split_qualified_names(admin::get_lockspaces(survey), report);
   report.update(admin::make_coverage_json(survey));
   print_report(options, report,
                [&](const Json& marked) { return format_text(marked) + format_coverage(marked); });

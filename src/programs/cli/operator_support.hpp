@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/client/formatting.hpp"
+#include "admin/client/lockspace_report.hpp"
 #include "admin/client/text_table.hpp"
 #include "cli/command.hpp"
 
@@ -43,6 +44,14 @@ std::string parse_escaped_text(const std::string& option_name, const std::string
                                std::string_view noun, bool may_be_empty);
 // Adds --name and --prefix, which exclude each other.
 void add_name_options(CLI::App& command, std::string& prefix, bool& is_whole_name);
+// Adds --lockspace.
+void add_lockspace_option(CLI::App& command, std::string& lockspace,
+                          const std::string& description);
+// Surveys the cluster, and returns `name` in `lockspace` as the nodes know it.
+Result<std::string> survey_and_qualify_name(admin::ClusterClient& client,
+                                            std::string_view lockspace, std::string_view name);
+// Accepts an empty `lockspace`.
+Status check_lockspace_filter(const admin::Survey& survey, std::string_view lockspace);
 
 // Returns "TRANSACTION on node N (LABEL), pid P on HOST".
 std::string format_owner(const Json& lock);
@@ -51,8 +60,8 @@ using TextFormatter = std::function<std::string(const Json& report)>;
 
 void print_report(const OperatorOptions& options, const Json& report,
                   const TextFormatter& format_text);
-// Prints a report that was collected from the nodes, and marks it if one did not answer. Returns
-// get_coverage_exit_status().
+// Prints a report that was collected from the nodes, and marks it if one did not answer. Splits
+// its qualified names. Returns get_coverage_exit_status().
 int print_node_report(const OperatorOptions& options, const admin::Survey& survey, Json report,
                       const TextFormatter& format_text);
 // Returns one line for each of the report's `unanswered_nodes`.
@@ -60,11 +69,10 @@ std::string format_coverage(const Json& report);
 // Returns kExitFailure if no node answered, or if one that did not may be a member.
 int get_coverage_exit_status(const admin::Survey& survey);
 
-// Surveys the cluster, and asks one member that has answered. Returns nothing if that fails.
+// Asks one member that has answered the survey. Returns nothing if that fails.
 template <typename Query>
 std::optional<typename Query::Report> query_any_member(admin::ClusterClient& client,
                                                        const Query& query) {
-  client.survey_cluster();
   for (const auto& [id, node] : client.get_survey().nodes) {
     if (node.error.empty() && client.get_survey().is_member(id)) {
       auto reports = client.query_nodes(query, get_node_bit(id));

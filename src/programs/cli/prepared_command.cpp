@@ -3,6 +3,7 @@
 
 #include "base/text.hpp"
 #include "cli/operator_support.hpp"
+#include "protocol/lockspace_access.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 using namespace admin;
 
 constexpr auto kPreparedTransactionColumns = std::to_array<Column>({
+    kLockspaceColumn,
     {"GLOBAL ID", "global_id"},
     {"STATE", "state"},
     {"NODE", "node"},
@@ -18,6 +20,7 @@ constexpr auto kPreparedTransactionColumns = std::to_array<Column>({
 });
 
 constexpr auto kPreparedLockColumns = std::to_array<Column>({
+    kLockspaceColumn,
     {"NAME", "name"},
     kRangeColumn,
     {"HELD", "held_mode"},
@@ -29,9 +32,13 @@ constexpr auto kPreparedLockColumns = std::to_array<Column>({
 
 struct PreparedOptions : OperatorOptions {
   PreparedQuery query{.limit = 100};
+  std::string
+      lockspace;  // If it is empty, transactions are listed for all, and IDs are the default one's.
 };
 
-Result<PreparedReport> run_prepared_query(const PreparedQuery& query, ClusterClient& client) {
+Result<PreparedReport> query_prepared_lockspace(PreparedQuery query, LockspaceId lockspace,
+                                                ClusterClient& client) {
+  query.global_id = get_lockspaces(client.get_survey()).qualify_name(lockspace, query.global_id);
   const PreparedReport report = query_any_member(client, query).value_or(PreparedReport());
   if (report.status == StatusCode::conflict) {
     return Status(StatusCode::conflict,
@@ -41,6 +48,27 @@ Result<PreparedReport> run_prepared_query(const PreparedQuery& query, ClusterCli
     return Status(RetryCause::recovery,
                   "no member could answer, or the transaction's node awaits its recovery; see "
                   "`interlock status`");
+  }
+  return report;
+}
+
+Result<PreparedReport> run_prepared_query(const PreparedOptions& options, ClusterClient& client) {
+  client.survey_cluster();
+  const LockspaceTable& table = get_lockspaces(client.get_survey());
+  const Result<LockspaceId> lockspace = require_lockspace(
+      table, options.lockspace.empty() ? kDefaultLockspaceName : options.lockspace);
+  INTERLOCK_RETURN_IF_ERROR(lockspace.get_status());
+  Result<PreparedReport> report = query_prepared_lockspace(options.query, *lockspace, client);
+  const bool lists_all =
+      options.lockspace.empty() && options.query.action == PreparedAction::list_transactions;
+  for (LockspaceId other = 1; lists_all && report.is_ok() && other < table.get_lockspace_count();
+       ++other) {
+    PreparedQuery query = options.query;
+    query.limit -= report->entries.size();
+    const Result<PreparedReport> part = query_prepared_lockspace(query, other, client);
+    INTERLOCK_RETURN_IF_ERROR(part.get_status());
+    report->match_count += part->match_count;
+    std::ranges::copy(part->entries, std::back_inserter(report->entries));
   }
   return report;
 }
@@ -76,7 +104,7 @@ std::string format_prepared(const Json& report) {
 
 // One member answers for all, so a report is never partial.
 int list_prepared(const PreparedOptions& options, ClusterClient& client) {
-  const Result<PreparedReport> report = run_prepared_query(options.query, client);
+  const Result<PreparedReport> report = run_prepared_query(options, client);
   if (!report.is_ok()) {
     return report_status(report.get_status());
   }
@@ -87,6 +115,7 @@ int list_prepared(const PreparedOptions& options, ClusterClient& client) {
     const RangeView range = index < ranges.size() ? ranges[index].get_view() : RangeView();
     rows.push_back(make_prepared_entry_json(report->entries[index], range, has_locks));
   }
+  split_qualified_names(get_lockspaces(client.get_survey()), rows);
   print_report(options,
                {{"match_count", report->match_count},
                 {"is_truncated", rows.size() < report->match_count},
@@ -96,7 +125,7 @@ int list_prepared(const PreparedOptions& options, ClusterClient& client) {
 }
 
 int end_prepared(const PreparedOptions& options, ClusterClient& client) {
-  const Result<PreparedReport> report = run_prepared_query(options.query, client);
+  const Result<PreparedReport> report = run_prepared_query(options, client);
   if (!report.is_ok()) {
     return report_status(report.get_status());
   }
@@ -127,6 +156,8 @@ CommandRunner define_prepared_command(CLI::App& command) {
   add_global_id_option(command, "--prefix", options->query, PreparedAction::list_transactions,
                        "Only the transactions whose global ID starts with this")
       ->excludes(id_option);
+  add_lockspace_option(command, options->lockspace,
+                       "Only this lockspace. Without it, --id is in the default one");
   add_limit_option(command, options->query.limit, kMaxEntryCount, "The most lines to list");
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     return list_prepared(*options, client);
@@ -138,6 +169,7 @@ CommandRunner define_end_prepared_command(CLI::App& command) {
   add_global_id_option(command, "global-id", options->query, PreparedAction::end_transaction,
                        R"(Its global ID, written as it is printed (\\ and \xNN))")
       ->required();
+  add_lockspace_option(command, options->lockspace, "The lockspace, if it is not the default one");
   return define_operator_command(command, *options, [options](ClusterClient& client) {
     return end_prepared(*options, client);
   });

@@ -10,6 +10,7 @@ using namespace admin;
 
 struct PurgeOptions : OperatorOptions {
   PurgeQuery query;
+  std::string lockspace{kDefaultLockspaceName};
 };
 
 std::string format_purge(const Json& report) {
@@ -21,7 +22,14 @@ int purge_orphans(const PurgeOptions& options, ClusterClient& client) {
     return report_status(
         {StatusCode::invalid_argument, "purge needs --name, --prefix or --transaction"});
   }
-  const PurgeReport purge = query_any_member(client, options.query).value_or(PurgeReport());
+  const Result<std::string> prefix =
+      survey_and_qualify_name(client, options.lockspace, options.query.prefix);
+  if (!prefix.is_ok()) {
+    return report_status(prefix.get_status());
+  }
+  PurgeQuery query = options.query;
+  query.prefix = *prefix;
+  const PurgeReport purge = query_any_member(client, query).value_or(PurgeReport());
   const int exit_status = print_node_report(options, client.get_survey(),
                                             {{"purged_count", purge.purged_count}}, format_purge);
   if (!purge.is_complete) {
@@ -34,6 +42,7 @@ int purge_orphans(const PurgeOptions& options, ClusterClient& client) {
 CommandRunner define_purge_command(CLI::App& command) {
   auto options = std::make_shared<PurgeOptions>();
   add_name_options(command, options->query.prefix, options->query.is_whole_name);
+  add_lockspace_option(command, options->lockspace, "The lockspace, if it is not the default one");
   add_transaction_option(command, "--transaction,--txn", options->query.transaction,
                          "Only the orphans of this transaction");
   return define_operator_command(command, *options, [options](ClusterClient& client) {

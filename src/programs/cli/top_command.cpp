@@ -37,8 +37,19 @@ constexpr auto kResourceColumns = std::to_array<Column>({
     {"REQ/S", "requests_per_s"},
     {"WAITING", "waiting_count"},
     {"OLDEST", "max_wait_age_ms"},
+    kLockspaceColumn,
     {"RESOURCE", "name"},
     {"OLDEST WAITS FOR", "range", true},
+});
+constexpr auto kTopLockspaceColumns = std::to_array<Column>({
+    kLockspaceColumn,
+    {"REQ/S", "requests_per_s"},
+    {"LOCKS", "lock_count"},
+    {"TRANSACTIONS", "transaction_count"},
+    {"PENDING", "pending_request_count"},
+    {"DEADLOCK/S", "deadlocks_per_s"},
+    {"TIMEOUT/S", "timeouts_per_s"},
+    {"RETRY/S", "retryable_per_s"},
 });
 
 struct TopOptions : OperatorOptions {
@@ -54,6 +65,10 @@ Json take_sample(const TopOptions& options, ClusterClient& client) {
       std::chrono::milliseconds(options.interval_ms), kCandidateFactor * options.limit});
   const Survey& survey = client.get_survey();
   Json sample = make_activity_json(earlier, survey, activity, options.limit);
+  if (const LockspaceTable& table = get_lockspaces(survey); !table.is_empty()) {
+    split_qualified_names(table, sample);
+    sample["lockspaces"] = make_lockspaces_json(&earlier, survey);
+  }
   sample.update(make_coverage_json(survey));
   sample["time"] = format_time(std::chrono::system_clock::now());
   sample["is_healthy"] = diagnose_cluster(survey).problems.empty();
@@ -64,9 +79,12 @@ std::string format_sample(const Json& sample) {
   Json rows = sample["nodes"];
   rows.push_back(sample["total"]);
   rows.back()["node"] = "all";
-  return fmt::format("{}  {}\n{}\n{}\n{}", format_field(sample, "time"),
+  return fmt::format("{}  {}\n{}\n{}\n{}{}", format_field(sample, "time"),
                      sample["is_healthy"] == true ? "healthy" : "UNHEALTHY: run `interlock status`",
                      format_coverage(sample), format_table(rows, kTopNodeColumns),
+                     sample.contains("lockspaces")
+                         ? format_table(sample["lockspaces"], kTopLockspaceColumns) + "\n"
+                         : "",
                      format_table(sample["resources"], kResourceColumns));
 }
 

@@ -38,12 +38,13 @@ std::string format_holder(const Json& wait) {
 }
 
 std::string format_wait(const Json& wait) {
-  std::string text =
-      fmt::format("{}: about {} of waiting from {} to {}, longest wait {}, up to {}\n{}",
-                  wait["name"].is_null() ? "(other resources)" : format_field(wait, "name"),
-                  format_field(wait, "wait_time_ms"), format_field(wait, "start_time"),
-                  format_field(wait, "end_time"), format_field(wait, "longest_wait_ms"),
-                  format_count(wait["waiting_count"], "request"), format_holder(wait));
+  std::string text = fmt::format(
+      "{}: about {} of waiting from {} to {}, longest wait {}, up to {}\n{}",
+      wait["name"].is_null() ? "(other resources)"
+                             : format_field(wait, "name") + format_lockspace_suffix(wait),
+      format_field(wait, "wait_time_ms"), format_field(wait, "start_time"),
+      format_field(wait, "end_time"), format_field(wait, "longest_wait_ms"),
+      format_count(wait["waiting_count"], "request"), format_holder(wait));
   if (const Json& first = wait["first_request"]; !first.is_null() && wait["waiting_count"] > 1) {
     text += fmt::format("  first in the queue, for {}: {}\n", format_field(first, "mode"),
                         format_owner(first));
@@ -116,6 +117,7 @@ Result<HistoryQuery> make_query(const WaitsOptions& options) {
 
 // Adds the reports of the nodes that did not answer and have their files on this host.
 std::vector<NodeId> read_local_histories(const ClusterConfig& config, const HistoryQuery& query,
+                                         const LockspaceTable& lockspaces,
                                          std::map<NodeId, HistoryReport>& reports) {
   std::vector<NodeId> nodes;
   for (const NodeConfig& node : config.nodes) {
@@ -125,7 +127,7 @@ std::vector<NodeId> read_local_histories(const ClusterConfig& config, const Hist
         std::ranges::count(config.nodes, get_history_file(node), get_history_file) > 1) {
       continue;
     }
-    const std::unique_ptr<QueryTask> task = create_history_task(node, query);
+    const std::unique_ptr<QueryTask> task = create_history_task(node, query, lockspaces);
     std::optional<std::string> answer;
     while (!answer) {
       answer = task->run_slice();
@@ -142,13 +144,18 @@ int show_waits(const WaitsOptions& options, ClusterClient& client) {
     return report_status(query.get_status());
   }
   client.survey_cluster();
+  if (const Status status = check_lockspace_filter(client.get_survey(), query->lockspace.value);
+      !status.is_ok()) {
+    return report_status(status);
+  }
   std::map<NodeId, HistoryReport> histories = client.query_nodes(*query);
-  Json report{
-      {"since", format_unix_time(query->since_ms)},
-      {"until", format_unix_time(query->until_ms)},
-      {"nodes_read_from_files", read_local_histories(client.get_config(), *query, histories)},
-      {"file_errors", Json::array()},
-      {"waits", Json::array()}};
+  Json report{{"since", format_unix_time(query->since_ms)},
+              {"until", format_unix_time(query->until_ms)},
+              {"nodes_read_from_files",
+               read_local_histories(client.get_config(), *query,
+                                    get_lockspaces(client.get_survey()), histories)},
+              {"file_errors", Json::array()},
+              {"waits", Json::array()}};
   SummaryTable table;
   for (auto& [node, history] : histories) {
     for (WaitSummary& summary : history.summaries) {
@@ -182,6 +189,7 @@ CommandRunner define_waits_command(CLI::App& command) {
       ->type_name("TIME")
       ->capture_default_str();
   add_name_options(command, options->query.prefix, options->query.is_whole_name);
+  add_lockspace_option(command, options->query.lockspace.value, "Only the waits of this lockspace");
   command
       .add_option(
           "--label", options->query.label_part,

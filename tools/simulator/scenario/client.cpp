@@ -53,14 +53,15 @@ void Client::call_engine(MemberId member, std::string_view operation_name, Opera
   });
 }
 
-auto Client::run_quota_check(NodeId node, std::string_view name, bool is_adoption, auto&& request) {
-  if (is_adoption) {
-    return request();
+Result<LockId> Client::submit_request(Engine& engine, NodeId node, LockRequest request) {
+  const QuotaCheck check(cluster_, node, request.name, locks_);
+  const std::string engine_name = make_engine_name(engine.get_lockspaces(), request.name);
+  request.name = engine_name;
+  Result<LockId> lock = engine.request_lock(request);
+  if (!request.is_adoption && !request.options.adopt_orphan) {
+    check.check_result(lock.get_status());
   }
-  const QuotaCheck check(cluster_, node, name, locks_);
-  auto result = request();
-  check.check_result(result.get_status());
-  return result;
+  return lock;
 }
 
 ClientTransaction* Client::begin_transaction(NodeId node, const ClientTransaction* joined) {
@@ -226,13 +227,7 @@ ClientLock* Client::request_lock(NodeId node, ClientTransaction* transaction, st
   ClientLock* lock = nullptr;
   call_engine(
       owner, is_adoption ? "adopt_lock" : "request_lock",
-      [&](Engine& engine) {
-        const std::string engine_name = make_engine_name(engine.get_lockspaces(), name);
-        LockRequest engine_request = request;
-        engine_request.name = engine_name;
-        return run_quota_check(node, name, is_adoption || options.adopt_orphan,
-                               [&] { return engine.request_lock(engine_request); });
-      },
+      [&](Engine& engine) { return submit_request(engine, node, request); },
       [&](const Result<LockId>& id) { lock = &add_lock(owner, *id, transaction, request); });
   return lock;
 }
@@ -251,7 +246,9 @@ std::vector<ClientLock*> Client::request_ordered_locks(
     const std::size_t lock_count = locks.size();
     call_engine(
         transaction.owner, "request_lock",
-        [&](Engine& engine) { return engine.request_lock(request); },
+        [&](Engine& engine) {
+          return submit_request(engine, get_node(transaction.owner), request);
+        },
         [&](const Result<LockId>& id) {
           locks.push_back(&add_lock(transaction.owner, *id, &transaction, request));
           if (predecessor != nullptr) {

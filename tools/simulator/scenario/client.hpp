@@ -103,8 +103,8 @@ class Client : private ClusterObserver {
                                        Mode mode, const RequestOptions& options);
   ClientLock& add_lock(MemberId owner, LockId id, ClientTransaction* transaction,
                        const LockRequest& request);
-  // Runs request(), unless it is an adoption, under a QuotaCheck.
-  auto run_quota_check(NodeId node, std::string_view name, bool is_adoption, auto&& request);
+  // Requests a new lock under its qualified name, with a QuotaCheck.
+  Result<LockId> submit_request(Engine& engine, NodeId node, LockRequest request);
   void record_detachment(ClientLock& lock);
   EventTarget make_release_target(MemberId owner, const ReleaseOptions& options,
                                   const std::vector<ClientLock*>& locks);

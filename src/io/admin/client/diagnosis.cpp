@@ -384,12 +384,36 @@ class Diagnoser {
       }
       for (const auto& [statistic, count, limit] :
            {std::tuple("lock_count", report->application_lock_count, report->max_lock_count),
-            std::tuple("transaction_count", report->get_statistic("transaction_count"),
+            std::tuple("transaction_count", get_default_transaction_count(*report),
                        report->max_transaction_count)}) {
         if (count >= limit) {
           add_problem("limit_reached", get_node_bit(id),
                       fmt::format("node {} has reached max_{}={}, and refuses new requests", id,
                                   statistic, limit));
+        }
+      }
+      check_lockspace_quotas(id, *report);
+    }
+  }
+
+  static std::uint64_t get_default_transaction_count(const NodeReport& report) {
+    return report.lockspaces.value.empty() ? report.get_statistic("transaction_count")
+                                           : report.lockspaces.value.front().transaction_count;
+  }
+
+  // A quota is meant to be reached, so that is no problem of the cluster.
+  void check_lockspace_quotas(NodeId id, const NodeReport& report) {
+    for (const LockspaceReport& lockspace : report.lockspaces.value) {
+      for (const auto& [quota, count, limit] :
+           {std::tuple("lock", lockspace.lock_count, lockspace.max_lock_count),
+            std::tuple("transaction", lockspace.transaction_count, lockspace.max_transaction_count),
+            std::tuple("pending_request", lockspace.pending_request_count,
+                       lockspace.max_pending_request_count)}) {
+        if (count >= limit && lockspace.name != kDefaultLockspaceName) {
+          diagnosis_.warnings.push_back(
+              {"quota_reached", get_node_bit(id),
+               fmt::format("lockspace {} has reached max_{}_count={} on node {}",
+                           escape_bytes(lockspace.name), quota, limit, id)});
         }
       }
     }
@@ -441,11 +465,12 @@ class Diagnoser {
     if (oldest != nullptr && oldest->wait_age >= kLongWaitAge) {
       diagnosis_.warnings.push_back(
           {"long_wait", get_node_bit(oldest->node),
-           fmt::format("{} queued; the oldest has waited {} for {} on {}. `interlock blockers` "
-                       "shows who holds it",
-                       format_count(waiting_count, "request"), format_duration(oldest->wait_age),
-                       get_mode_name(oldest->requested_mode.value_or(Mode::NL)),
-                       escape_bytes(oldest->name))});
+           fmt::format(
+               "{} queued; the oldest has waited {} for {} on {}. `interlock blockers` "
+               "shows who holds it",
+               format_count(waiting_count, "request"), format_duration(oldest->wait_age),
+               get_mode_name(oldest->requested_mode.value_or(Mode::NL)),
+               escape_bytes(survey_.newest.record.lockspaces.value.remove_tag(oldest->name)))});
     }
   }
 

@@ -40,6 +40,11 @@ std::string format_range_suffix(const Json& object) {
   return object.contains("range") ? " " + format_field(object, "range") : "";
 }
 
+std::string format_lockspace_suffix(const Json& object) {
+  const std::string lockspace = object.value("lockspace", std::string(kDefaultLockspaceName));
+  return lockspace != kDefaultLockspaceName ? " in lockspace " + lockspace : "";
+}
+
 std::string format_table(const Json& rows, std::span<const Column> columns) {
   std::vector<std::string> lines(rows.size() + 1);
   std::vector<Column> shown_columns;

@@ -14,6 +14,7 @@ struct Column {
   bool is_optional = false;  // It appears only if a row has its key.
 };
 
+inline constexpr Column kLockspaceColumn{"LOCKSPACE", "lockspace", true};
 inline constexpr Column kRangeColumn{"RANGE", "range", true};
 
 // Returns "-" for a missing, null or empty value, and a duration for a key that ends with _ms.
@@ -21,6 +22,8 @@ inline constexpr Column kRangeColumn{"RANGE", "range", true};
 std::string format_field(const Json& object, std::string_view key);
 // Returns a space and the "range" of `object`, or nothing if it has none.
 std::string format_range_suffix(const Json& object);
+// Returns " in lockspace NAME" if `object` has a "lockspace" other than the default one.
+std::string format_lockspace_suffix(const Json& object);
 // Returns a header line, and one line per element of the array `rows`.
 std::string format_table(const Json& rows, std::span<const Column> columns);
 

@@ -16,7 +16,8 @@ class BlockageLog {
   explicit BlockageLog(spdlog::logger& logger) : start_log_(logger), end_log_(logger) {}
 
   // `samples` is one result of sample_waits().
-  void log_samples(MonotonicTime now, const std::vector<WaitSummary>& samples);
+  void log_samples(MonotonicTime now, const std::vector<WaitSummary>& samples,
+                   const LockspaceTable& lockspaces = {});
 
  private:
   struct LoggedResource {
@@ -25,7 +26,8 @@ class BlockageLog {
     MonotonicTime next_log_time;
   };
 
-  std::optional<LoggedResource> log_sample(MonotonicTime now, const WaitSummary& sample);
+  std::optional<LoggedResource> log_sample(MonotonicTime now, const WaitSummary& sample,
+                                           const LockspaceTable& lockspaces);
 
   RateLimitedLog start_log_;
   RateLimitedLog end_log_;

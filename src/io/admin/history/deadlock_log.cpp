@@ -14,7 +14,8 @@ auto identify_victim(const DeadlockReport& report) {
   return std::tie(report.time, report.cycle.front().transaction, report.cycle.front().name);
 }
 
-std::string format_request(const DeadlockParticipant& request, const std::string& host) {
+std::string format_request(const DeadlockParticipant& request, const std::string& host,
+                           const LockspaceTable& lockspaces) {
   const std::string range = format_range(request.range.value.get_view());
   return fmt::format("{} name={}{}",
                      format_participant(describe_waiter({.node = request.node,
@@ -23,7 +24,7 @@ std::string format_request(const DeadlockParticipant& request, const std::string
                                                          .requested_mode = request.requested_mode,
                                                          .host = host,
                                                          .process_id = request.process_id})),
-                     quote_text(escape_bytes(request.name)),
+                     format_qualified_name(lockspaces, request.name),
                      range.empty() ? "" : " range=" + quote_text(range));
 }
 
@@ -37,11 +38,12 @@ void DeadlockLog::log_new_deadlocks(const NodeInspector& inspector) {
     return;
   }
   std::map<NodeId, Address> addresses = inspector.list_member_addresses();
+  const LockspaceTable lockspaces = inspector.get_lockspaces();
   for (const CycleExcerpt& cycle : cycles) {
     std::string text = fmt::format("deadlock: request_count={}", cycle.request_count);
     for (const DeadlockParticipant& request : cycle.participants) {
       text += &request == cycle.participants.data() ? "; victim " : "; blocked by ";
-      text += format_request(request, addresses[request.node].host);
+      text += format_request(request, addresses[request.node].host, lockspaces);
     }
     log_.log_warning(text);
   }

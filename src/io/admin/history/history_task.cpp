@@ -4,6 +4,7 @@
 
 #include "admin/history/history_files.hpp"
 #include "admin/history/wait_summary.hpp"
+#include "admin/name_filter.hpp"
 #include "base/text.hpp"
 #include "protocol/codec.hpp"
 
@@ -12,8 +13,10 @@ namespace {
 
 class HistoryTask final : public QueryTask {
  public:
-  HistoryTask(const NodeConfig& node, const HistoryQuery& query)
-      : reader_(get_history_file(node), query.since_ms, query.until_ms), query_(query) {}
+  HistoryTask(const NodeConfig& node, const HistoryQuery& query, LockspaceTable lockspaces)
+      : reader_(get_history_file(node), query.since_ms, query.until_ms),
+        query_(query),
+        lockspaces_(std::move(lockspaces)) {}
 
   std::optional<std::string> run_slice() override {
     for (WaitSummary& sample : reader_.read_samples()) {
@@ -30,8 +33,7 @@ class HistoryTask final : public QueryTask {
 
  private:
   bool matches_name(const WaitSummary& sample) const {
-    const std::string name = unescape_bytes(sample.name).value_or("");
-    return query_.is_whole_name ? name == query_.prefix : name.starts_with(query_.prefix);
+    return matches_name_filter(lockspaces_, query_, unescape_bytes(sample.name).value_or(""));
   }
 
   bool matches_label(const WaitSummary& sample) const {
@@ -45,13 +47,15 @@ class HistoryTask final : public QueryTask {
 
   HistoryReader reader_;
   HistoryQuery query_;
+  LockspaceTable lockspaces_;
   SummaryTable table_;
 };
 
 }  // namespace
 
-std::unique_ptr<QueryTask> create_history_task(const NodeConfig& node, const HistoryQuery& query) {
-  return std::make_unique<HistoryTask>(node, query);
+std::unique_ptr<QueryTask> create_history_task(const NodeConfig& node, const HistoryQuery& query,
+                                               LockspaceTable lockspaces) {
+  return std::make_unique<HistoryTask>(node, query, std::move(lockspaces));
 }
 
 }  // namespace interlock::admin

@@ -8,6 +8,7 @@
 namespace interlock::admin {
 
 // The task needs no running node.
-std::unique_ptr<QueryTask> create_history_task(const NodeConfig& node, const HistoryQuery& query);
+std::unique_ptr<QueryTask> create_history_task(const NodeConfig& node, const HistoryQuery& query,
+                                               LockspaceTable lockspaces);
 
 }  // namespace interlock::admin

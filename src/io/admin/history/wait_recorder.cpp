@@ -37,7 +37,7 @@ void WaitRecorder::record_sample(Duration period, const std::stop_token& stop_to
   add_blockers(inspector_, samples, stop_token);
   const MonotonicTime now = std::chrono::steady_clock::now();
   store_samples(now, samples);
-  blockage_log_.log_samples(now, samples);
+  blockage_log_.log_samples(now, samples, inspector_.get_lockspaces());
 } catch (const std::exception& error) {
   logger_.debug("skipped a sample of the waits: {}", error.what());
 }
