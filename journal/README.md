@@ -52,6 +52,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 |---|---|
 | [Admission](admission.md) | In force |
 | [Lockspaces](lockspaces.md) | In force |
+| [A lockspace's fair share](lockspace-fair-share.md) | In force |
 | [Where admission loses, and why](admission-losses.md) | Record |
 | [Admission on two workloads that it was not designed for](admission-unseen-workloads.md) | Record |
 | [Load control](load-control.md) | Replaced by [Admission](admission.md) |

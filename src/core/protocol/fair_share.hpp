@@ -28,7 +28,7 @@ class FairShare {
 
   void set_shares(const LockspaceTable& table) {
     accounts_.resize(table.get_lockspace_count());
-    for (LockspaceId lockspace = 0; lockspace < accounts_.size(); ++lockspace) {
+    for (LockspaceId lockspace = 0; lockspace < get_lockspace_count(); ++lockspace) {
       accounts_[lockspace].share = table.get_definition(lockspace).share;
     }
   }
@@ -39,7 +39,7 @@ class FairShare {
     now_ = now;
     active_lockspaces |= std::exchange(charged_lockspaces_, 0);
     active_lockspaces_ = recent_lockspaces_ = recent_share_sum_ = 0;
-    for (LockspaceId lockspace = 0; lockspace < accounts_.size(); ++lockspace) {
+    for (LockspaceId lockspace = 0; lockspace < get_lockspace_count(); ++lockspace) {
       Account& account = accounts_[lockspace];
       const LockspaceMask bit = get_lockspace_bit(lockspace);
       account.activity_time = (active_lockspaces & bit) != 0 ? now : account.activity_time;
@@ -92,6 +92,8 @@ class FairShare {
     MonotonicTime paid_time = MonotonicTime::min();
     Duration used_time{};
   };
+
+  LockspaceId get_lockspace_count() const { return static_cast<LockspaceId>(accounts_.size()); }
 
   int cost_factor_;
   std::vector<Account> accounts_{1};

@@ -79,7 +79,9 @@ struct LockspaceTable {
   UnknownFields unknown_fields;
 
   bool is_empty() const { return marker.empty(); }
-  std::size_t get_lockspace_count() const { return std::max<std::size_t>(definitions.size(), 1); }
+  LockspaceId get_lockspace_count() const {
+    return static_cast<LockspaceId>(std::max<std::size_t>(definitions.size(), 1));
+  }
   // Needs lockspace < get_lockspace_count().
   const LockspaceDefinition& get_definition(LockspaceId lockspace) const {
     // Never destroyed, because a node may outlive static destruction.
