@@ -369,6 +369,10 @@ void set_send_delay(Node& node, Duration delay) {
       [delay](detail::EngineLoop& loop) { loop.get_driver().set_send_delay(delay); });
 }
 
+std::uint32_t get_protocol_version(Node& node) {
+  return HandleAccess::get_client(node).get_page().protocol_version;
+}
+
 void begin_leave(Node& node) { HandleAccess::get_runtime(node).begin_leave(); }
 
 bool run_on_engine_thread(Node& node, const std::function<void(const OperationRunner&)>& function) {

@@ -31,6 +31,9 @@ std::optional<LockspaceTable> get_lockspaces(Node& node);  // Nothing once the n
 // Those that the engine has recently served. See FairShare.
 LockspaceMask get_active_lockspaces(Node& node);
 
+// Returns the cluster's active version, as `node` last published it. Thread-safe.
+std::uint32_t get_protocol_version(Node& node);
+
 // Starts Node::leave() without waiting, so that the caller can serve the running transactions. The
 // event `fenced` follows, and the caller then calls Node::leave().
 void begin_leave(Node& node);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/statistics_fields.hpp"
+#include "runtime/server_hooks.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 #include "server/connection_set.hpp"
@@ -45,6 +46,7 @@ void append_cluster_fields(std::string& text, const ServerState& server) {
   append_field(text, "state", service ? "member" : "joining");
   append_field(text, "incarnation", service ? service->node.get_incarnation().number : 0);
   append_field(text, "epoch", membership.epoch);
+  append_field(text, "protocol_version", service ? get_protocol_version(server.service->node) : 0);
   append_field(text, "members", member_ids.size());
   append_field(text, "member_ids", fmt::format("{}", fmt::join(member_ids, ",")));
   append_field(text, "unrecovered", membership.unrecovered.size());
