@@ -21,7 +21,7 @@ from upgrade.releases import NEW, OLD
 
 pytestmark = pytest.mark.manual
 
-PEAK_OPTIONS = "--session-model processes --sessions 4000"
+PEAK_OPTIONS = "--workload ticketing --session-model processes --sessions 4000"
 NODE_COUNT = 8
 VOTER_COUNT = 3
 PREPARED_COUNT = 400
@@ -80,7 +80,7 @@ def test_upgrade_and_rollback_at_peak_load(tmp_path):
     transactions = [Transaction(f"xa/{number}", [f"xa/{number}/{index}" for index in range(10)])
                     for number in range(PREPARED_COUNT)]
     with open(tmp_path / "report.json", "w") as report_file, subprocess.Popen(
-            [tmp_path / "interlock-bench", "bench", "--workload", "ticketing", "--json", "--voters",
+            [tmp_path / "interlock-bench", "bench", "--json", "--voters",
              str(VOTER_COUNT), "--duration", str(duration_s + 5), *fault_options,
              *os.environ.get("INTERLOCK_BENCH_OPTIONS", PEAK_OPTIONS).split()],
             stdout=report_file) as benchmark:

@@ -122,6 +122,23 @@ def verify_commands(mixed, tmp_path):
             release.run_operator(mixed.cluster, "backup", tmp_path / f"{next(probe_numbers)}.bak")
 
 
+def verify_interventions(release, cluster, node_id):
+    client = cluster.connect(node_id)
+    client.acquire_lock("intervention", "EX")
+    assert client.run_command("TXN.PREPARE", "intervention") == "OK"
+    transaction_id = client.run_command("TXN.ID").decode()
+    release.run_operator(cluster, "abort", transaction_id)
+    release.run_operator(cluster, "terminate", transaction_id)
+    # This command attaches.
+    arguments = ["adopt-prepared", "intervention", "--socket", cluster.get_socket_file(node_id),
+                 "--", "true"]
+    if release is NEW:
+        assert "upgrade the node first" in NEW.run_program(*arguments).stderr
+    wait_until(lambda: OLD.run_program(*arguments).returncode == 0, "the command adopts the locks")
+    release.run_operator(cluster, "end-prepared", "intervention")
+    release.run_operator(cluster, "admit", node_id)
+
+
 def verify_mixed_status(mixed):
     assert "restart nodes 1, 2 with" in NEW.run_operator(
         mixed.cluster, "upgrade", "finalize", status=1).stderr
@@ -133,10 +150,13 @@ def verify_mixed_status(mixed):
         release.get_version() for release in mixed.node_releases.values()]
     assert [(group["is_current"], group["process_count"])
             for group in status["nodes"][0]["attached_processes"]] == [(False, 1)]
-    # Each release's command changes the record, and a node of the other release hands over.
+    assert not json.loads(OLD.run_operator(
+        mixed.cluster, "upgrade", "status", "--json").stdout)["blockers"]
+    # Each release's commands act on a node of the other release.
     for release, node_id in ((OLD, 0), (NEW, 1)):
         release.run_operator(mixed.cluster, "drain", node_id)
         release.run_operator(mixed.cluster, "undrain", node_id)
+        verify_interventions(release, mixed.cluster, node_id)
 
 
 def upgrade_and_roll_back(mixed, tmp_path):
