@@ -12,6 +12,7 @@
 #include "metrics/metrics_server.hpp"
 #include "metrics/metrics_writer.hpp"
 #include "posix/files.hpp"
+#include "posix/job_thread.hpp"
 #include "posix/scheduling.hpp"
 #include "protocol/codec.hpp"
 #include "transport/socket.hpp"
@@ -41,7 +42,7 @@ std::string format_metrics(const VoterStatus& status) {
   return writer.take_text();
 }
 
-// Runs one store at a time, each on a thread of its own, and wakes the thread of `links` after it.
+// Runs one store at a time on its thread, and wakes the thread of `links` after each.
 class BackgroundStore {
  public:
   explicit BackgroundStore(LinkSet& links) : links_(links) {}
@@ -49,12 +50,13 @@ class BackgroundStore {
   void start_store(std::function<Status()> store) {
     has_ended_ = false;
     start_time_ = read_clock();
-    result_ = std::async(std::launch::async, [this, run_store = std::move(store)] {
-      Status status = run_store();
+    std::packaged_task<Status()> task(std::move(store));
+    result_ = task.get_future();
+    thread_.submit_job(Job([this, run_store = std::move(task)]() mutable {
+      run_store();
       has_ended_ = true;
       links_.wake_thread();
-      return status;
-    });
+    }));
   }
 
   std::optional<Status> take_result() {
@@ -67,6 +69,7 @@ class BackgroundStore {
   MonotonicTime start_time_;
   std::atomic<bool> has_ended_ = false;
   std::future<Status> result_;
+  posix::JobThread thread_;
 };
 
 class VoterService final : private transport::PollHandler {
