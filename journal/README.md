@@ -95,6 +95,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The protocol of the three voters](voter-protocol.md) | In force |
 | [Running voters, and the storage beside them](voter-service.md) | In force |
 | [Stamps: the voters and the storage vouch for each other](storage-stamps.md) | In force |
+| [Faults of voters and of Ceph under load](storage-fault-runs.md) | Record |
 | [Data on Ceph RBD](ceph-rbd.md) | In force |
 | [The log area in the image file](log-area.md) | In force |
 | [When a flush must fail](lost-writes.md) | In force |

@@ -43,3 +43,25 @@ a power-safe cache removes the second term.
 | Complete operations on the state file's thread | Not built. It saves one wake-up, about 3%, and gives the operations a second owner. |
 
 The result is about 1.8 times nbdkit in latency (2.4 before), and 1.4 times fewer IOPS at depth 16 (1.8 before).
+
+## The floor, measured
+
+The benchmark's row `nbdkit+state` is a client that does only what the argument above requires: plain nbdkit's write and flush, and then one local `fdatasync`.
+Three runs each, on three CPUs of a host with a load of 90, where a synchronization often took a scheduler tick of 4 ms:
+
+| | p50 at depth 1, µs | IOPS at depth 16 | IOPS at depth 16, on a loop device in memory |
+|---|--:|--:|--:|
+| nbdkit | 3,484 to 3,977 | 10,538 to 10,688 | 8,020 to 10,069 |
+| `nbdkit+state` | 5,729 to 6,842 | 6,282 to 6,776 | 5,057 to 7,138 |
+| Interlock | 4,442 to 4,932 | 3,778 to 4,682 | 4,940 to 6,740 |
+
+So **no client with this guarantee reaches 1.3 here**: the minimal one has about 1.6 in both. Interlock's 1.3 at depth 1 is an artefact of the ticks. Two other series
+had 1.3 to 2.1, and its IOPS were 2.0 to 3.3 times fewer than nbdkit's on the disk. A quiet host has not been measured again.
+
+| Option | Result |
+|---|---|
+| The state file with `O_DSYNC`, or with `O_DIRECT` too | 162 and 154 µs, against 174. That is 2% of a write, on a device without FUA. Not built. |
+| The image without its stamp | 188 µs, against 189 |
+| One worker of nbdkit for the write and the flush | A trace shows about 100 µs for the two handoffs, but a write's reply cannot carry the position, so one only moves. Not built. |
+| The writer stores the *data* beside the image's flush, and replays it if the image lacks it | The only sound way to one synchronization, since it makes both histories right. It is a second copy of all writes on the nodes' disks, and a flush covers other members' writes too. Not built. |
+| Overlapping synchronizations in the service and for the state file | Not built. At depth 16, each covered only 6 writes, and a late write waits for two on each side. This is the likely gap to `nbdkit+state`. |

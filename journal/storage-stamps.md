@@ -62,3 +62,26 @@ A starting node decides from the voters, the storage and its own file. In each r
 
 Two gaps are choices. A read is not followed by a check, which would double the reads on RBD, and helps only against a reversion under running nodes. And a node's
 file is written after the confirmation, without `fdatasync`, since it matters only if both sides are reverted together.
+
+## Cost
+
+`DISK.WRITE` of 8 KiB from Python, in three alternating runs of 1.5 s. The nodes, the voters and Ceph shared three CPUs and one disk of a host with a load of 60 to 110,
+so the three voters' `fdatasync` calls competed with the storage's. The new build had `-O1`.
+
+| Storage | p50 at depth 1, ms: 0.4.0 | With stamps | Writes/s at depth 16: 0.4.0 | With stamps |
+|---|--:|--:|--:|--:|
+| `local` | 0.23 to 0.29 | 0.99 to 1.06 | 9,566 to 12,258 | 3,982 to 4,911 |
+| `rbd` | 6.6 to 7.2 | 15.2 to 18.1 | 648 to 938 | 492 to 518 |
+
+An earlier series on `local` had 2.4 to 3.0 ms. Locks that are not persistent pay nothing.
+
+| Change | Gain by itself |
+|---|---|
+| A voter keeps its store threads | From 1.29 to 1.01 ms on `local` |
+| Stamps have their own store | Not measured alone. A voter's start makes both peers replace their state files, and each stamp waited for that. |
+| On RBD, write the stamp beside the data | Not built. It would save one of two writes, but a snapshot of Ceph's hosts could then have a stamp without its data. |
+
+## Checks
+
+`ArbiterRandomTest.KeepsStampsThroughFaults` checks that a read has every confirmed stamp, and that none is confirmed after a read that carried its writer's fence.
+Two nodes and three voters were rolled from 0.4.0 and back, with 0 to 3 new voters and a write after each step.
