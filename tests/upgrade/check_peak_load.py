@@ -27,7 +27,7 @@ VOTER_COUNT = 3
 PREPARED_COUNT = 400
 MAX_WAIT_MS = 50
 # Seconds from a leave to the restart, and from there to the next leave.
-LEAVE_DURATION, JOIN_DURATION = 2, 5
+LEAVE_DURATION, JOIN_DURATION = 2, 3
 
 SELECTOR = """#!/bin/sh
 # The arguments are ROLE --config FILE --id ID.
@@ -81,7 +81,7 @@ def test_upgrade_and_rollback_at_peak_load(tmp_path):
                     for number in range(PREPARED_COUNT)]
     with open(tmp_path / "report.json", "w") as report_file, subprocess.Popen(
             [tmp_path / "interlock-bench", "bench", "--json", "--voters",
-             str(VOTER_COUNT), "--duration", str(duration_s + 5), *fault_options,
+             str(VOTER_COUNT), "--duration", str(duration_s + 10), *fault_options,
              *os.environ.get("INTERLOCK_BENCH_OPTIONS", PEAK_OPTIONS).split()],
             stdout=report_file) as benchmark:
         # Each release prepares half of the transactions.
