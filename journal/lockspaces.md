@@ -43,3 +43,18 @@ The tag is a suffix, so `@N/` placement and prefix filters need no change. Its f
 **Wrong guess: that a new lockspace needs a new epoch,** so that no member sees a name before its lockspace. An epoch gives no such barrier, since
 a paused member may lag behind a grant. The order comes from the connections: a member announces each record before its next message. So
 no change of a lockspace starts a rebuild.
+
+## Recovery handlers
+
+A dead node has one recovery, but its retained locks belong to several applications.
+
+| Option | Verdict |
+|---|---|
+| The default lockspace's handler sees every lock | It lists names without permission, and cannot repair another application's data. |
+| One recovery for each lockspace | The membership record would need a state for each pair of a departed node and a lockspace. |
+| **One recovery, which completes when each awaited lockspace's handler has** | Chosen. The protocol is unchanged. A handler can release its own locks early. |
+
+## Checks
+
+The simulator's seeds from 7,000,000,000 create lockspaces and change their quotas during faults. The model keys its locks by lockspace
+and name with a tag of its own, so a collision or a leak in the engine's names is a violation of an existing promise.

@@ -5,7 +5,7 @@ interlock_add_component(c_api
 
 if(INTERLOCK_BUILD_TESTS)
   # They need a running disk service, so tests/test_c_api.py and tests/test_fork.py run them.
-  foreach(target c_api_test c_page_test fork_test)
+  foreach(target c_api_test c_lockspace_test c_page_test fork_test)
     add_executable(${target} ${target}.c)
     set_target_properties(${target} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
     target_compile_options(${target} PRIVATE -Wpedantic)

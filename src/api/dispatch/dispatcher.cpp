@@ -334,6 +334,7 @@ std::size_t Dispatcher::run_round() {
       lockspaces != context_.page.active_lockspaces.load(std::memory_order_relaxed)) {
     context_.page.active_lockspaces = lockspaces;
   }
+  context_.engine.set_reduced_lockspaces(fair_share_.get_reduced_lockspaces());
   resume_time_ = kNever;
   const std::size_t share = compute_client_share(polled_connections_.size());
   std::array<std::uint16_t, kMaxLockspaceCount> reduced_counts{};

@@ -97,6 +97,17 @@ TEST_F(LockspaceTest, DefaultNameWithTagOfAnotherLockspaceIsItsOwnResource) {
               ElementsAre(has_lock_name(imitation)));
 }
 
+TEST_F(LockspaceTest, RangeConflictsOnlyWithinItsLockspace) {
+  Node reports = open_reports(0);
+  const KeyRange range = make_integer_range(0, 10);
+  const Lock lock = get_value(reports.acquire_range("seat", range, Mode::EX));
+  const RequestOptions options{.no_wait = true};
+  Node other = open_reports(1);
+  EXPECT_CODE(other.acquire_range("seat", make_integer_range(9, 11), Mode::PR, options), conflict);
+  EXPECT_OK(other.acquire_range("seat", make_integer_range(10, 11), Mode::PR, options));
+  EXPECT_OK(nodes_[1].acquire_range("seat", range, Mode::EX, options));
+}
+
 TEST_F(LockspaceTest, UnknownLockspaceIsRefused) {
   const std::filesystem::path& socket_file = config_.nodes[0].socket_file;
   for (const char* const name : {"missing", "", "Reports", "a\r\nb"}) {

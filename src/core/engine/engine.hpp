@@ -213,6 +213,8 @@ class Engine {
   bool is_thrashing(LockspaceId lockspace) const;
   // Returns the lockspaces for which any node has sent this one a request since the previous call.
   LockspaceMask take_requested_lockspaces();
+  // The large transactions of `lockspaces` end in shorter slices.
+  void set_reduced_lockspaces(LockspaceMask lockspaces);
 
   // Cancels the pending requests of the local parts of `id`, and emits abort_requested for each
   // part. Returns the number of parts.

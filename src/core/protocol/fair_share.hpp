@@ -1,6 +1,7 @@
 // Divides the time of one thread among lockspaces. See journal/lockspace-fair-share.md.
 #pragma once
 
+#include <bit>
 #include <utility>
 
 #include "base/time.hpp"
@@ -51,6 +52,12 @@ class FairShare {
     }
   }
   LockspaceMask get_active_lockspaces() const { return active_lockspaces_; }
+
+  // Those whose turn is not Turn::full.
+  LockspaceMask get_reduced_lockspaces() const {
+    const bool has_one = std::has_single_bit(recent_lockspaces_);
+    return recent_lockspaces_ == 0 ? 0 : ~(has_one ? recent_lockspaces_ : 0);
+  }
 
   Turn get_turn(LockspaceId lockspace) const {
     const LockspaceMask others = ~get_lockspace_bit(lockspace);

@@ -111,6 +111,17 @@ TEST_F(SlicingTest, CancellationExcludesLaterConversion) {
   verify_outcomes({{StatusCode::cancelled, kLockCount}, {StatusCode::ok, 1}}, kLockCount);
 }
 
+TEST_F(SlicingTest, ReducedLockspaceEndsLargeTransactionInShortSlices) {
+  acquire_locks(transaction_);
+  const auto end_transaction = [this](Engine& engine) {
+    engine.set_reduced_lockspaces(get_lockspace_bit(kDefaultLockspace));
+    return engine.end_transaction(transaction_, {}, {});
+  };
+  ASSERT_TRUE(cluster_.call_engine(0, end_transaction).is_ok());
+  EXPECT_EQ(cluster_.get_engine(0).get_lock_count(), kLockCount - 64);
+  verify_outcomes({}, 0);
+}
+
 TEST_F(SlicingTest, AttachedLocksAreUsableDuringEnd) {
   const std::vector<LockId> locks = acquire_locks(TransactionHandle::none);
   for (const LockId lock : locks) {

@@ -11,6 +11,7 @@ namespace {
 
 // A transaction with at most this many active locks has their events before its call returns.
 constexpr std::size_t kActiveLockSliceSize = 1024;
+constexpr std::uint32_t kReducedSliceSize = 64;
 
 }  // namespace
 
@@ -166,8 +167,13 @@ void TransactionOperations::continue_end(EndingTransaction ending) {
 
 void TransactionOperations::release_slice(EndingTransaction ending) {
   const TransactionRecord& transaction = transactions_[ending.transaction];
+  // A transaction that fits in one slice still ends before its client's next operation.
+  const bool is_reduced = transaction.lock_count > context_.slice_size &&
+                          (reduced_lockspaces_ & get_lockspace_bit(transaction.lockspace)) != 0;
+  const std::uint32_t granted_slice_size =
+      is_reduced ? std::min(context_.slice_size, kReducedSliceSize) : context_.slice_size;
   const auto get_slice_size = [&] {
-    return transaction.active_locks.is_empty() ? context_.slice_size : kActiveLockSliceSize;
+    return transaction.active_locks.is_empty() ? granted_slice_size : kActiveLockSliceSize;
   };
   completer_.get_publisher().publish_atomically([&] {
     for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {

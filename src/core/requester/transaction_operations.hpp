@@ -40,6 +40,7 @@ class TransactionOperations {
            cancellation_cursor_ || needs_cancellation_scan_ || can_resume_ends();
   }
   void run_slice();
+  void set_reduced_lockspaces(LockspaceMask lockspaces) { reduced_lockspaces_ = lockspaces; }
   bool has_orphaning_transaction() const {
     const auto is_orphaning = [](const auto& ending) { return ending.options.orphan; };
     return std::ranges::any_of(ending_transactions_, is_orphaning) ||
@@ -76,6 +77,7 @@ class TransactionOperations {
   std::deque<TransactionHandle> preparing_transactions_;
   ScanCursor cancellation_cursor_;  // In the pool of requests.
   bool needs_cancellation_scan_ = false;
+  LockspaceMask reduced_lockspaces_ = 0;
 };
 
 }  // namespace interlock
