@@ -172,7 +172,7 @@ void GuardPlacer::send_request(Placement placement) {
   sent_placements_.push_back(placement);
 }
 
-// A stall fails the request. An adoption may also have changed the lock meanwhile.
+// An adoption may have changed the lock meanwhile.
 void GuardPlacer::finish_placement(const Placement& placement) {
   const PoolIndex lock = placement.guard != LockId::none ? store_.find_lock(placement.id) : 0;
   const PoolIndex guard =

@@ -60,6 +60,25 @@ class OrphanTest : public testing::Test {
   SimulatedNetwork& network_ = cluster_.get_network();
 };
 
+// A guard ends its predecessor at the master, so a withdrawn one would leave the orphan uncovered.
+TEST(OrphanGuardTest, OutlastsStallWhileItsMasterDefersIt) {
+  ScriptedCluster cluster(
+      {.node_count = 2,
+       .engine = {.membership = {.timing = {.lease_period = 10s}}, .slice_size = 1}});
+  cluster.acquire_lock(cluster.begin_transaction(1), "@1/row", Mode::PR);
+  ClientLock& holder =
+      cluster.request_lock(cluster.begin_transaction(0), "@1/row", Mode::PR, {.persistent = true});
+  ASSERT_EQ(cluster.wait_for_outcome(holder), StatusCode::ok);
+  cluster.get_injector().crash_node(1, true);
+  cluster.run_for(500ms);
+  cluster.get_client().release_lock(holder, {.orphan = true});
+
+  const auto is_uncovered = [&] {
+    return cluster.get_engine(0).get_statistics().mastered_lock_count == 0;
+  };
+  EXPECT_FALSE(cluster.get_scheduler().run_until(is_uncovered, 12s));
+}
+
 TEST_F(OrphanTest, OutlastsAdopterWhoseLastMessagesReachOnlyDemotedMember) {
   const ClientTransaction& prepared = cluster_.create_orphans("@2/row");
   injector_.demote_node(3);
