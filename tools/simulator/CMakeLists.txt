@@ -41,6 +41,7 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/behind_writes_test.cpp tests/direct_grant_test.cpp
                    tests/shard_change_test.cpp
                    tests/pending_fence_test.cpp
+                   tests/range_lock_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp

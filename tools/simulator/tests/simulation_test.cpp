@@ -100,6 +100,12 @@ const RequiredCoverage kRequiredLockspaceCoverage{
     {"outcome", {"deadlock", "refused_at_quota"}},
 };
 
+const RequiredCoverage kRequiredRangeCoverage{
+    {"fault", {"cold_start", "crash", "demotion", "finalization", "interrupted_handover"}},
+    {"operation", {"adopt_lock", "adopt_orphan", "lock_range", "prepare_rollback"}},
+    {"outcome", {"adopted", "conflict", "deadlock", "unsupported"}},
+};
+
 void verify_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
                   const RequiredCoverage& required_coverage) {
   BatchResult result =
@@ -146,6 +152,10 @@ TEST(SimulationTest, KeepsEveryPromiseOnHandoffSeeds) {
 TEST(SimulationTest, KeepsEveryPromiseOnFenceSeeds) {
   verify_seeds(kFirstFenceSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
                {{"fault", {"fence_confirmation", "leave_handover", "pending_fence"}}});
+}
+
+TEST(SimulationTest, KeepsEveryPromiseOnRangeSeeds) {
+  verify_seeds(kFirstRangeSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 5, kRequiredRangeCoverage);
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
