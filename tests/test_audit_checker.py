@@ -66,6 +66,13 @@ DISK_WORDS = {0: 5 << 32, 1024 + 1: 9}
 PLANTED_VIOLATIONS = {
     "incompatible_grant": ("exclusion", [HOLDER], [format_request(51, 1, "CR", 5)],
                            [format_request(49, 1, "CR", 5)]),
+    "overlapping_range": ("exclusion", [[format_request(10, 1, "EX", 5, name="seat#3:7")]],
+                          [format_request(49, 1, "CR", 5, name="seat#7:8")],
+                          [format_request(49, 1, "CR", 5, name="seat#6:8")]),
+    "overtaken_range": (
+        "order", [[format_request(80, 1, "EX", 15, queued=20, name="seat#3:7")]],
+        [format_request(60, 1, "PR", 30, name="seat#0:3"), "release 70 1 NL"],
+        [format_request(60, 1, "PR", 30, name="seat#0:4"), "release 70 1 NL"]),
     "grant_after_down_conversion": (
         "exclusion", [[format_request(10, 1, "EX", 5), "release 20 1 PR"]],
         [format_request(30, 1, "PR", 5)], [format_request(30, 1, "CW", 5)]),

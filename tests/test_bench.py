@@ -153,6 +153,14 @@ def test_hot_row_reports_handoffs_as_text():
     assert "handoff (us)" in text and "0 violations" in text
 
 
+@pytest.mark.parametrize("workload", ["journeys", "journey-legs"])
+def test_journeys_have_no_deadlock(workload):
+    report = run_report(f"--workload {workload} --nodes 3 --sessions 64 --warmup 0.2 --duration 1")
+    assert report["committed_count"] > 0 and report["checked_request_count"] > 0
+    assert (report["request_count"] < 2 * report["committed_count"]) == (workload == "journeys")
+    assert report["deadlock_count"] == 0
+
+
 def test_affinity_runs_with_a_policy_setting_and_a_sampled_history():
     report = run_report(
         f"--workload affinity {SMALL_LOAD} --duration 1 --check-fraction 0.25"

@@ -19,7 +19,7 @@ interlock_add_component(bench
           workloads/contention.cpp
           workloads/deadlocks.cpp workloads/hot_table.cpp workloads/large_deadlocks.cpp
           workloads/name_encoding.cpp workloads/national.cpp workloads/probes.cpp
-          workloads/resident_locks.cpp
+          workloads/journeys.cpp workloads/resident_locks.cpp
           workloads/ticketing.cpp workloads/trace_replay.cpp workloads/workloads.cpp
   LIBRARIES interlock_bench_input interlock_checker interlock_cluster interlock_history
             interlock_ticketing_cluster interlock_runtime interlock_server

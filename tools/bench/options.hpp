@@ -25,13 +25,17 @@ enum class WorkloadKind : std::uint8_t {
   tpcc,
   index_build,
   national,
+  journeys,
+  journey_legs,
   durable_booking,
   trace,
 };
-inline constexpr std::array<std::string_view, 17> kWorkloadNames{
-    "ticketing",  "affinity",    "rows",       "hot-row",           "hot-table", "deadlocks",
-    "long-cycle", "many-cycles", "long-queue", "large-transaction", "thrashing", "flash-sale",
-    "tpcc",       "index-build", "national",   "durable-booking",   "trace"};
+inline constexpr std::array<std::string_view, 19> kWorkloadNames{
+    "ticketing",    "affinity",          "rows",       "hot-row",
+    "hot-table",    "deadlocks",         "long-cycle", "many-cycles",
+    "long-queue",   "large-transaction", "thrashing",  "flash-sale",
+    "tpcc",         "index-build",       "national",   "journeys",
+    "journey-legs", "durable-booking",   "trace"};
 
 enum class BackendKind : std::uint8_t { interlock, valkey, none };
 inline constexpr std::array<std::string_view, 3> kBackendNames{"interlock", "valkey", "none"};

@@ -28,6 +28,7 @@ constexpr double kNationalRequestRate = 1'500'000;
 constexpr std::uint32_t kNationalSessionCount = 80'000;
 constexpr std::uint32_t kNationalResourceCount = 64'000'000;
 constexpr std::uint32_t kDefaultRowsSessionsPerNode = 128;
+constexpr std::uint32_t kDefaultJourneySessionsPerNode = 1024;
 constexpr std::uint32_t kDefaultHotRowSessionCount = 64;
 constexpr std::uint32_t kDefaultBlockingSessionsPerNode = 5000;
 constexpr std::uint32_t kDefaultWorkerCount = 4;
@@ -80,6 +81,15 @@ void plan_workload(Plan& plan, std::uint32_t default_node_count) {
   } else if (options.workload == WorkloadKind::rows) {
     plan.session_count =
         options.session_count.value_or(kDefaultRowsSessionsPerNode * plan.node_count);
+  } else if (options.workload == WorkloadKind::journeys ||
+             options.workload == WorkloadKind::journey_legs) {
+    plan.session_count =
+        options.session_count.value_or(kDefaultJourneySessionsPerNode * plan.node_count);
+    require_usage(
+        options.workload != WorkloadKind::journeys ||
+            (options.backend == BackendKind::interlock && options.compared_backends.empty() &&
+             options.session_model <= SessionModel::workers),
+        "journeys needs the backend interlock, and the session model queue or workers");
   } else if (options.workload == WorkloadKind::hot_row) {
     plan.session_count = options.session_count.value_or(kDefaultHotRowSessionCount);
   } else {

@@ -86,6 +86,9 @@ struct Script {
   std::uint32_t conflict_free_step_count = 0;
   // This many leading steps are new locks, which one call requests together.
   std::uint32_t grouped_step_count = 0;
+  // If the end is not 0, each of its locks is on this range of integers.
+  std::uint8_t range_begin = 0;
+  std::uint8_t range_end = 0;
   std::vector<Step> steps;
   fmt::basic_memory_buffer<char, 128> names;
 
@@ -93,6 +96,7 @@ struct Script {
     category = Category::main;
     ownership = Ownership::transaction;
     conflict_free_step_count = grouped_step_count = 0;
+    range_begin = range_end = 0;
     steps.clear();
     names.clear();
   }

@@ -54,6 +54,7 @@ void DeadlockChecker::begin_request(const LockEvent& event, OpenLock& lock) {
   const LockSpan span = {.request_number = ++request_count_,
                          .key = event.key,
                          .resource = event.resource,
+                         .keys = event.keys,
                          .transaction = event.transaction,
                          .mode = event.requested_mode,
                          .possible = {.begin = event.time}};

@@ -29,6 +29,7 @@ struct LockEvent {
   Mode mode_after = Mode::NL;
   LockKey key;
   std::uint64_t resource = 0;  // Hash of the name.
+  history::KeySet keys = 0;
   std::uint64_t transaction = 0;
   MonotonicTime time;
   // The event had certainly taken effect by this time. For a call it is later than `time`.

@@ -84,6 +84,7 @@ void LockTracker::apply_request(const Record& record) {
   TrackedLock& lock = entry->second;
   lock.name = record.name;
   lock.resource = XXH3_64bits(record.name.data(), record.name.size());
+  lock.keys = record.keys;
   lock.transaction = get_transaction_key(record, file_index_);
   lock.is_in_waiting_transaction = waiting_transactions_.contains(lock.transaction);
   begin_request(record, lock);
@@ -262,6 +263,7 @@ LockEvent LockTracker::make_event(LockEventType type, MonotonicTime time, LockId
           .mode_after = lock.certain_mode,
           .key = {file_index_, id},
           .resource = lock.resource,
+          .keys = lock.keys,
           .transaction = lock.transaction,
           .time = time,
           .effective_time = time,

@@ -45,6 +45,7 @@ class LockTracker {
   struct TrackedLock {
     std::string name;
     std::uint64_t resource = 0;
+    history::KeySet keys = 0;
     std::uint64_t transaction = 0;
     MonotonicTime request_time;
     MonotonicTime request_return_time;

@@ -24,6 +24,18 @@ ResourceChecker::ResourceChecker(const Timeline& timeline, Findings& findings)
     : timeline_(timeline), findings_(findings) {}
 
 void ResourceChecker::apply_event(const LockEvent& event) {
+  if (event.keys == 0) {
+    return apply_key_event(event);
+  }
+  for (history::KeySet keys = event.keys; keys != 0; keys &= keys - 1) {
+    LockEvent key_event = event;
+    key_event.keys = keys & -keys;
+    key_event.resource ^= key_event.keys;
+    apply_key_event(key_event);
+  }
+}
+
+void ResourceChecker::apply_key_event(const LockEvent& event) {
   if (event.type == LockEventType::queued) {
     return add_waiter(event);
   }
@@ -105,12 +117,14 @@ void ResourceChecker::add_waiter(const LockEvent& event) {
   if (!queue) {
     queue = std::make_unique<Queue>();
     queue->name = event.name;
+    queue->key = event.keys;
     queue->last_change_time = event.time;
   }
   ++queue->waiter_count;
   WaiterList& waiters = queue->get_list(event.is_conversion, event.requested_mode);
-  waiters_[event.key] = waiters.insert(waiters.end(), {event.key, event.request_time, event.time,
-                                                       event.requested_mode, event.mode_after});
+  waiters_[{event.key, event.keys}] = waiters.insert(
+      waiters.end(),
+      {event.key, event.request_time, event.time, event.requested_mode, event.mode_after});
 }
 
 void ResourceChecker::update_queue(const LockEvent& event, const Holders& holders, Queue& queue) {
@@ -129,7 +143,7 @@ void ResourceChecker::update_queue(const LockEvent& event, const Holders& holder
     return;
   }
   const MonotonicTime unblocked_time = get_unblocked_time(queue, event.mode_after);
-  if (event.was_queued &&
+  if (event.was_queued && event.keys == 0 &&
       unblocked_time > std::max(event.request_time, queue.last_interruption_time)) {
     handoffs_.push_back({event.name, event.mode_after, event.is_conversion, event.request_time,
                          event.time - unblocked_time});
@@ -148,7 +162,7 @@ void ResourceChecker::update_queue(const LockEvent& event, const Holders& holder
 // An overtaken waiter that is granted later held nothing at the time, since a conflicting lock was
 // held. One that fails may have left the queue long before its client recorded that.
 void ResourceChecker::remove_waiter(const LockEvent& event, Queue& queue) {
-  const auto entry = waiters_.find(event.key);
+  const auto entry = waiters_.find({event.key, event.keys});
   const WaiterList::iterator waiter = entry->second;
   const std::optional<Overtake> overtake = waiter->overtake;
   if (overtake && (event.is_grant() || event.pending_until > overtake->time + kDeliveryAllowance)) {
@@ -194,7 +208,7 @@ void ResourceChecker::check_progress(MonotonicTime progress_time) {
     return;
   }
   for (const auto& [resource, queue] : queues_) {
-    if (queue->last_change_time < begin && !is_blocked(resource, *queue)) {
+    if (queue->last_change_time < begin && !is_any_key_blocked(resource, *queue)) {
       findings_.add_violation(
           Promise::rebuild, progress_time,
           fmt::format("\"{}\" has had {} queued requests and no conflicting holder since {}",
@@ -203,6 +217,18 @@ void ResourceChecker::check_progress(MonotonicTime progress_time) {
       queue->last_change_time = kNever;
     }
   }
+}
+
+// A request for a range waits for every key of it, and for the requests ahead on each.
+bool ResourceChecker::is_any_key_blocked(std::uint64_t resource, const Queue& queue) const {
+  for (history::KeySet key = queue.key != 0 ? 1 : 0; key != 0; key <<= 1) {
+    if (const auto other = queues_.find(resource ^ queue.key ^ key);
+        other != queues_.end() && (other->second->last_change_time > queue.last_change_time ||
+                                   is_blocked(other->first, *other->second))) {
+      return true;
+    }
+  }
+  return is_blocked(resource, queue);
 }
 
 bool ResourceChecker::is_blocked(std::uint64_t resource, const Queue& queue) const {

@@ -2,7 +2,8 @@
 //
 // Every conclusion rests on two facts: a recorded hold lies inside the real one, and a request
 // that is called after another's `queued` was recorded reaches the master later. An event costs
-// O(1), whatever the number of holders and waiters. Not thread-safe.
+// O(1), whatever the number of holders and waiters. Each key of a range lock counts as a resource
+// of its own. Not thread-safe.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -55,6 +56,7 @@ class ResourceChecker {
   // Exists while a resource has queued requests.
   struct Queue {
     std::string name;
+    history::KeySet key = 0;  // At most one.
     std::size_t waiter_count = 0;
     // By requested mode, each in the order of queued_time. Overtaken waiters have their own list.
     std::array<WaiterList, kAllModes.size()> conversions;
@@ -74,6 +76,8 @@ class ResourceChecker {
   static bool was_always_blocked(const Holders& holders, const Waiter& waiter);
   static MonotonicTime get_unblocked_time(const Queue& queue, Mode mode);
 
+  // `event` has at most one key, and the resource of that key.
+  void apply_key_event(const LockEvent& event);
   void update_holders(const LockEvent& event, Holders& holders);
   void add_waiter(const LockEvent& event);
   void update_queue(const LockEvent& event, const Holders& holders, Queue& queue);
@@ -81,12 +85,13 @@ class ResourceChecker {
   void mark_overtaken(const LockEvent& grant, const Holders& holders, Queue& queue,
                       WaiterList& waiters, MonotonicTime arrival_time) const;
   bool is_blocked(std::uint64_t resource, const Queue& queue) const;
+  bool is_any_key_blocked(std::uint64_t resource, const Queue& queue) const;
 
   const Timeline& timeline_;
   Findings& findings_;
   boost::unordered_flat_map<std::uint64_t, Holders> holders_;  // Only holds above NL.
   boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Queue>> queues_;
-  boost::unordered_flat_map<LockKey, WaiterList::iterator> waiters_;
+  boost::unordered_flat_map<std::pair<LockKey, history::KeySet>, WaiterList::iterator> waiters_;
   std::vector<HandoffSample> handoffs_;
 };
 

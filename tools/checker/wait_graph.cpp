@@ -54,7 +54,8 @@ class WaitGraph::Search {
     std::size_t parent;  // Index in states_.
   };
 
-  // How far the requests for one mode have scanned one resource. It keeps the search linear.
+  // How far the requests for one mode and range have scanned one resource. It keeps the search
+  // linear.
   struct Scan {
     std::size_t conversion_count = 0;
     std::size_t new_request_count = 0;
@@ -96,12 +97,12 @@ class WaitGraph::Search {
   void expand_state(State state) {
     const Request& request = *graph_.vertices_[state.vertex].request;
     const Resource& resource = graph_.resources_.at(request.resource);
-    Scan& scan =
-        scans_[{request.resource, get_index(request.mode) * 2 + state.has_crossed_transaction}];
+    Scan& scan = scans_[{request.resource, request.keys,
+                         get_index(request.mode) * 2 + state.has_crossed_transaction}];
     if (scan.hold_scan_count++ < 2) {
       for (const Hold& hold : resource.holds) {
         if (are_conflicting(hold.span->mode, request.mode) && hold.span->key != request.key &&
-            contains_time(hold.interval)) {
+            hold.span->overlaps(request) && contains_time(hold.interval)) {
           visit_transaction(*hold.span);
         }
       }
@@ -122,7 +123,7 @@ class WaitGraph::Search {
       }
       const bool is_ahead = has_priority || graph_.kind_ == GraphKind::possible ||
                             other.request->certain.begin < request.possible.begin;
-      if (is_ahead && contains_time(other.interval)) {
+      if (is_ahead && other.request->overlaps(request) && contains_time(other.interval)) {
         visit_vertex(queue[scanned_count], state.has_crossed_transaction);
         if (are_conflicting(other.request->mode, request.mode)) {
           visit_transaction(*other.request);
@@ -150,7 +151,7 @@ class WaitGraph::Search {
   std::vector<State> states_;
   std::size_t current_ = 0;
   boost::unordered_flat_set<std::size_t> visited_;
-  boost::unordered_flat_map<std::pair<std::uint64_t, std::size_t>, Scan> scans_;
+  boost::unordered_flat_map<std::tuple<std::uint64_t, history::KeySet, std::size_t>, Scan> scans_;
 };
 
 WaitGraph::WaitGraph(GraphKind kind, std::list<Request>& requests, const std::list<LockSpan>& holds,

@@ -24,10 +24,16 @@ struct LockSpan {
   std::uint64_t request_number = 0;
   LockKey key;
   std::uint64_t resource = 0;
+  history::KeySet keys = 0;
   std::uint64_t transaction = 0;
   Mode mode = Mode::NL;
   Interval possible;  // Begins with the request call.
   Interval certain;   // Begins with `queued` for a request, and with `granted` for a hold.
+
+  // For a span of the same resource.
+  bool overlaps(const LockSpan& other) const {
+    return keys == other.keys || (keys & other.keys) != 0;
+  }
 };
 
 struct Request : LockSpan {

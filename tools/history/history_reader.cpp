@@ -55,11 +55,12 @@ const Record* HistoryReader::read_record() {
 void HistoryReader::decode_fields(unsigned detail) {
   switch (record_.type) {
     case RecordType::request:
-      record_.mode = decode_enumerator(detail, Mode::EX, "mode");
+      record_.mode = decode_enumerator(detail & ~kHasKeysDetail, Mode::EX, "mode");
       read_lock();
       record_.transaction.origin ^= read_integer();
       record_.transaction.sequence ^= read_integer();
       record_.name = read_bytes(static_cast<std::uint8_t>(read_bytes(1)[0]));
+      record_.keys = (detail & kHasKeysDetail) != 0 ? read_integer() : 0;
       return;
     case RecordType::conversion:
     case RecordType::granted:

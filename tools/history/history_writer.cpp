@@ -86,7 +86,7 @@ Result<HistoryWriter> HistoryWriter::create_file(const std::filesystem::path& di
 }
 
 void HistoryWriter::record_request(MonotonicTime time, LockId lock, TransactionId transaction,
-                                   std::string_view name, Mode mode) {
+                                   std::string_view name, Mode mode, KeySet keys) {
   INTERLOCK_CHECK(name.size() <= kMaxNameSize, "name_size={}", name.size());
   if (sampled_fraction_ < 1) {
     if (!is_name_sampled(name, sampled_fraction_)) {
@@ -94,10 +94,15 @@ void HistoryWriter::record_request(MonotonicTime time, LockId lock, TransactionI
     }
     sampled_locks_[lock] = {};
   }
-  Encoder encoder = begin_lock_record(time, RecordType::request, static_cast<unsigned>(mode), lock);
+  Encoder encoder =
+      begin_lock_record(time, RecordType::request,
+                        static_cast<unsigned>(mode) | (keys != 0 ? kHasKeysDetail : 0), lock);
   encoder.put_integer(transaction.origin ^ previous_transaction_.origin);
   encoder.put_integer(transaction.sequence ^ previous_transaction_.sequence);
   encoder.put_name(name);
+  if (keys != 0) {
+    encoder.put_integer(keys);
+  }
   previous_transaction_ = transaction;
   file_->append(encoder.get_bytes());
 }

@@ -44,7 +44,7 @@ class HistoryWriter {
 
   // `transaction` is TransactionId{} for a lock outside any transaction.
   void record_request(MonotonicTime time, LockId lock, TransactionId transaction,
-                      std::string_view name, Mode mode);
+                      std::string_view name, Mode mode, KeySet keys = 0);
   void record_conversion(MonotonicTime time, LockId lock, Mode mode);
   // Also once for each lock, held or pending, of a transaction that is about to end.
   void record_release(MonotonicTime time, LockId lock);

@@ -11,8 +11,17 @@ namespace interlock::history {
 
 inline constexpr std::string_view kFileExtension = ".history";
 
+// The keys of a range lock, as a set of the integers from 0 to 63. If a name has range locks, its
+// plain locks are recorded with all keys. The locks of every other name have none.
+using KeySet = std::uint64_t;
+
+// Needs begin < end <= 64.
+constexpr KeySet make_key_set(unsigned begin, unsigned end) {
+  return ~KeySet{0} >> (64 - (end - begin)) << begin;
+}
+
 enum class RecordType : std::uint8_t {
-  request,     // lock, mode, transaction, name
+  request,     // lock, mode, transaction, name, keys
   conversion,  // lock, mode
   queued,      // lock
   granted,     // lock, mode
@@ -57,14 +66,17 @@ struct Record {
   TransactionId transaction;  // All zero for a lock outside any transaction.
   Incarnation incarnation;
   std::string_view name;
+  KeySet keys = 0;
 };
 
 // The first byte of a record holds the type, and above it one small enumerator.
 inline constexpr unsigned kTypeBitCount = 4;
 // In a `failed` record, that enumerator is a StatusCode, or this for RetryCause::thrashing.
 inline constexpr unsigned kThrashingRefusalDetail = 15;
-// The first byte, four integers of up to 10 bytes, and a name with its size.
-inline constexpr std::size_t kMaxRecordSize = 1 + 4 * 10 + 1 + kMaxNameSize;
+// In a `request` record, this bit of that enumerator says that its keys follow.
+inline constexpr unsigned kHasKeysDetail = 8;
+// The first byte, five integers of up to 10 bytes, and a name with its size.
+inline constexpr std::size_t kMaxRecordSize = 1 + 5 * 10 + 1 + kMaxNameSize;
 
 // The start of a file. The ring buffer follows at kRingOffset, and the log follows the ring.
 struct FileHeader {

@@ -26,12 +26,16 @@ if(INTERLOCK_BUILD_TESTS)
   add_executable(call_benchmark testing/call_benchmark.cpp)
   target_link_libraries(call_benchmark PRIVATE interlock_c_api interlock_cluster
                                                benchmark::benchmark_main)
+  add_executable(range_benchmark testing/range_benchmark.cpp)
+  target_link_libraries(range_benchmark PRIVATE interlock_runtime interlock_cluster
+                                                benchmark::benchmark_main)
   add_executable(lockspace_benchmark testing/lockspace_benchmark.cpp)
   target_link_libraries(lockspace_benchmark PRIVATE interlock_runtime interlock_cluster)
   add_executable(page_benchmark testing/page_benchmark.cpp)
   target_link_libraries(page_benchmark PRIVATE interlock_runtime interlock_cluster)
   foreach(target allocation_failure_test api_model_test call_benchmark fault_model_test
-                 lockspace_benchmark page_benchmark page_test runtime_test)
+                 lockspace_benchmark page_benchmark page_test range_benchmark range_lock_test
+                 runtime_test)
     add_dependencies(${target} interlock_cli)
   endforeach()
 endif()

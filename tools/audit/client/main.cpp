@@ -54,6 +54,7 @@ bool run_incarnation(interlock::Node node, audit::Recorder& recorder,
   }
   audit::start_probes(driver, workload);
   audit::start_scans(driver, workload);
+  audit::start_journeys(driver, workload);
   audit::start_transactions(driver, workload);
   driver.start_task(audit::inject_stalls(driver, workload));
   const std::vector<std::jthread> threads = audit::start_thread_sessions(driver, workload);

@@ -5,7 +5,7 @@
 // - `joined`, `left`, `fenced`: Node and incarnation; none; the reason.
 // - `lease`, `stall`: None; the time since which the client did not run.
 // - `request`: Lock, name, kind, mode, role, submission time, `queued` time, timeout (-1 for a
-// try-lock), cancel time, outcome.
+// try-lock), cancel time, outcome. The name of a seat ends with #BEGIN:END, its range of legs.
 // - `release`: Lock, remaining mode.
 // - `episode`, `successor`: Episode, kind, size, position, submission time, `queued` time, outcome;
 // episode, value read.

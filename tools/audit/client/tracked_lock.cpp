@@ -44,6 +44,12 @@ TrackedLock::~TrackedLock() {
   }
 }
 
+void TrackedLock::set_legs(int begin, int end) {
+  range_ = interlock::make_integer_range(begin != 0 ? std::optional(begin) : std::nullopt,
+                                         end != kLegCount ? std::optional(end) : std::nullopt);
+  name_ += fmt::format("#{}:{}", begin, end);
+}
+
 TrackedLock::Outcome TrackedLock::request_mode(Request request) {
   RequestOptions options{.no_wait = request.no_wait, .persistent = request.is_persistent};
   if (request.timeout != 0) {
@@ -56,8 +62,8 @@ TrackedLock::Outcome TrackedLock::request_mode(Request request) {
   } else {
     kind_ = "new";
     CompletionQueue& queue = request.queue != nullptr ? *request.queue : *driver_.queue;
-    register_lock(
-        queue.request_lock(transaction_, encode_name(name_), request.mode, options, nullptr));
+    register_lock(queue.request_range(transaction_, encode_name(name_.substr(0, name_.find('#'))),
+                                      range_, request.mode, options, nullptr));
   }
   return {this};
 }

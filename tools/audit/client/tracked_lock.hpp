@@ -32,6 +32,8 @@ struct Request {
   bool is_persistent = false;
 };
 
+inline constexpr int kLegCount = 8;
+
 using ValueWords = std::array<std::uint64_t, 2>;
 
 class TrackedLock {
@@ -49,6 +51,9 @@ class TrackedLock {
               bool is_recorded = true);
   TrackedLock(const TrackedLock&) = delete;
   ~TrackedLock();
+
+  // Precedes the first request. The range of all legs is a plain lock.
+  void set_legs(int begin, int end);
 
   // These submit at once. Awaiting the result returns whether the request was granted.
   // request_mode() requests a new lock, or converts a held one up.
@@ -106,6 +111,7 @@ class TrackedLock {
   Driver& driver_;
   interlock::Transaction* transaction_;
   std::string name_;
+  interlock::KeyRange range_;
   Role role_;
   bool is_recorded_;
   interlock::LockId id_ = interlock::LockId::none;

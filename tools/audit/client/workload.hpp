@@ -46,6 +46,8 @@ void start_pages(Driver& driver, const Workload& workload);
 void start_probes(Driver& driver, const Workload& workload);
 // Scans that prefetch their locks, and writers of the same names.
 void start_scans(Driver& driver, const Workload& workload);
+// Range locks on a few seats, and deadlocks among ranges.
+void start_journeys(Driver& driver, const Workload& workload);
 // Short overloads of a second completion queue.
 void start_overloads(Driver& driver);
 // Blocks the Driver's thread whenever the audit requests it.

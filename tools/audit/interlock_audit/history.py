@@ -163,7 +163,8 @@ class HistoryReader:
     def is_in_shard(self, words: list[str]) -> bool:
         run = self.run
         if words[0] == "request":
-            return run.shard_index == 1 + zlib.crc32(words[3].encode()) % (run.shard_count - 1)
+            name = words[3].partition("#")[0]
+            return run.shard_index == 1 + zlib.crc32(name.encode()) % (run.shard_count - 1)
         if words[0] == "release":
             return words[2] in self.open_holds
         return run.shard_index == 0 or words[0] in INCARNATION_RECORD_TYPES

@@ -42,10 +42,19 @@ class GrantIndex:
         return [grant for grant in self.grants[first:last] if grant.mode in CONFLICTS[waiter.mode]]
 
 
+def list_key_names(name: str) -> list[str]:
+    """Each key of a range counts as a resource of its own."""
+    resource, _, keys = name.partition("#")
+    if not keys:
+        return [name]
+    return [f"{resource}#{key}" for key in range(*map(int, keys.split(":")))]
+
+
 def group_by_resource(report: Report, items: Iterable[Item]) -> dict[tuple[str, str], list[Item]]:
     groups = defaultdict(list)
     for item in items:
-        groups[item.name, "" if report.has_shared_clock else item.owner.history_name].append(item)
+        for name in list_key_names(item.name):
+            groups[name, "" if report.has_shared_clock else item.owner.history_name].append(item)
     return groups
 
 

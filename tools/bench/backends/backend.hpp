@@ -50,6 +50,11 @@ class Backend {
     }
     return {};
   }
+  virtual Result<LockId> request_range(Transaction* /*transaction*/, std::string_view /*name*/,
+                                       const KeyRange& /*range*/, Mode /*mode*/,
+                                       void* /*context*/) {
+    return Status(StatusCode::invalid_argument, "the backend has no range locks");
+  }
   virtual Status request_conversion(LockId /*lock*/, Mode /*mode*/, void* /*context*/) {
     return {StatusCode::invalid_argument, "the backend has no conversions"};
   }

@@ -28,6 +28,10 @@ class InterlockBackend final : public Backend {
                            std::span<LockId> locks, void* context) override {
     return queue_.request_ordered_locks(transaction, specifications, locks, {}, context);
   }
+  Result<LockId> request_range(Transaction* transaction, std::string_view name,
+                               const KeyRange& range, Mode mode, void* context) override {
+    return queue_.request_range(transaction, name, range, mode, {}, context);
+  }
   Status request_conversion(LockId lock, Mode mode, void* context) override {
     return queue_.request_conversion(lock, mode, {}, context);
   }

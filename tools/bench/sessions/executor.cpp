@@ -233,13 +233,19 @@ void Executor::run_steps(Session& session) {
 
 StatusCode Executor::request_lock(Session& session, const Step& step) {
   const std::string_view name = session.script.get_name(step);
+  Transaction* const transaction = session.has_transaction ? &session.transaction : nullptr;
+  const unsigned begin = session.script.range_begin;
+  const unsigned end = session.script.range_end;
   const Result<LockId> lock =
-      backend_.request_lock(session.has_transaction ? &session.transaction : nullptr, name,
-                            step.mode, step.kind == StepKind::try_lock, &session);
+      end != 0 ? backend_.request_range(transaction, name, make_integer_range(begin, end),
+                                        step.mode, &session)
+               : backend_.request_lock(transaction, name, step.mode,
+                                       step.kind == StepKind::try_lock, &session);
   if (lock.is_ok()) {
     session.locks[session.step_index] = *lock;
     if (history_ != nullptr) {
-      history_->record_request(now_, *lock, session.transaction_id, name, step.mode);
+      history_->record_request(now_, *lock, session.transaction_id, name, step.mode,
+                               end != 0 ? history::make_key_set(begin, end) : 0);
     }
   }
   return lock.get_status().get_code();

@@ -108,6 +108,9 @@ std::unique_ptr<Source> make_main_source(const SourceContext& context) {
       return make_tpcc_source(context);
     case WorkloadKind::national:
       return make_national_source(context);
+    case WorkloadKind::journeys:
+    case WorkloadKind::journey_legs:
+      return make_journey_source(context);
     case WorkloadKind::trace:
       return make_trace_source(context);
     default:

@@ -23,6 +23,7 @@ SourceList make_session_sources(const SourceContext& context);
 SourceList make_background_sources(const SourceContext& context);
 
 std::unique_ptr<Source> make_ticketing_source(const SourceContext& context);
+std::unique_ptr<Source> make_journey_source(const SourceContext& context);
 std::unique_ptr<Source> make_trace_source(const SourceContext& context);
 
 struct SeatLayout {

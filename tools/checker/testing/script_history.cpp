@@ -52,7 +52,13 @@ void write_lock_line(HistoryWriter& writer, MonotonicTime time, NodeId node, std
     const auto name = read_field<std::string>(line);
     std::uint64_t transaction = node;
     line >> transaction;
-    writer.record_request(time, lock, {1, transaction}, name, mode);
+    const std::size_t range_index = name.find('#');
+    history::KeySet keys = 0;
+    if (range_index != name.npos) {
+      keys = history::make_key_set(std::stoi(name.substr(range_index + 1)),
+                                   std::stoi(name.substr(name.rfind(':') + 1)));
+    }
+    writer.record_request(time, lock, {1, transaction}, name.substr(0, range_index), mode, keys);
     if (verb == "hold") {
       writer.record_granted(time, lock, mode);
     } else if (verb == "wait") {
