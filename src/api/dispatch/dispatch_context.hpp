@@ -39,12 +39,12 @@ struct DispatchContext {
   std::uint64_t count_client_locks(const Statistics& statistics) const;
   void remove_port(const Port& port);
   MembershipReply get_membership() const;
-  // Calls run(), and returns the number of locks that it ended after the first. Each counts as an
+  // Calls run(), and returns its work_count after the first unit. Each unit counts as an
   // operation, since the end of one transaction releases up to a slice of them.
   std::size_t measure_extra_work(auto&& run) {
-    const std::uint64_t prior_count = ended_lock_count;
+    const std::uint64_t prior_count = work_count;
     run();
-    return std::max<std::uint64_t>(ended_lock_count - prior_count, 1) - 1;
+    return std::max<std::uint64_t>(work_count - prior_count, 1) - 1;
   }
   // Sets the fields of `page` that clients read after the stop, unless that has been published.
   void record_final_state();
@@ -64,7 +64,7 @@ struct DispatchContext {
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   std::function<void()> route_events;  // See Dispatcher::route_events().
-  std::uint64_t ended_lock_count = 0;
+  std::uint64_t work_count = 0;        // Ended locks, and KiB of pages.
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::deque<CompletedWrite> completed_writes{};

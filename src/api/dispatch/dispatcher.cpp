@@ -532,7 +532,7 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
 [[gnu::flatten]] void Dispatcher::handle_lock_end(void* notice_context) {
   if (notice_context != nullptr) {
     const auto [client_id, index] = BindingKey::decode(notice_context);
-    ++context_.ended_lock_count;
+    ++context_.work_count;
     context_.grant_data.deliver_held_grant({client_id, index});
     context_.clients[client_id]->conversions.remove_lock(index);
     context_.clients[client_id]->bindings.free(index);

@@ -3,8 +3,15 @@
 #include "dispatch/operation_executor.hpp"
 
 namespace interlock::detail {
+namespace {
+
+// A round then copies about 1 MiB, so a burst of pages delays no message for long.
+constexpr std::uint64_t kPageBytesPerOperation = 1024;
+
+}  // namespace
 
 Status OperationExecutor::request_grant_data() {
+  context_.work_count += std::min(operation_.size, kMaxPageSize) / kPageBytesPerOperation;
   if (operation_.port == 0) {  // The queue has been closed.
     MappedDataSlot(client_, operation_).slot.is_done = 1;
   } else if (operation_.type == OperationType::read_page) {
@@ -18,6 +25,7 @@ Status OperationExecutor::request_grant_data() {
 // Until the page has its locks, it counts as a write that the release or the conversion follows.
 Status OperationExecutor::attach_page() {
   const auto [slot, bytes] = MappedDataSlot(client_, operation_);
+  context_.work_count += bytes.size() / kPageBytesPerOperation;
   const PortId scope = WriteBarrier::get_page_scope(operation_.lock);
   const CompletedWrite write{&client_, scope, client_.write_barrier.get_next_write_number()};
   const Result<bool> has_locks = engine_.attach_page(
