@@ -306,8 +306,18 @@ TEST_F(LockspaceTest, PreparedTransactionsSurviveFullStopInTheirLockspaces) {
   EXPECT_EQ(try_lock(reports, "report"), StatusCode::conflict);
   EXPECT_THAT(get_value(reports.list_prepared_transactions()),
               ElementsAre(Field(&PreparedTransaction::global_id, global_id)));
-  EXPECT_TRUE(get_value(nodes_[1].end_prepared_transaction(global_id)));
-  AdoptedTransaction adopted = get_value(reports.adopt_prepared_transaction(global_id));
+  // Both calls are refused until the recoveries of the previous incarnations are complete.
+  const auto call_after_recovery = [](const auto& call) {
+    auto result = call();
+    EXPECT_TRUE(wait_until([&] {
+      return result.get_status().get_retry_cause() != RetryCause::recovery ||
+             (result = call()).is_ok();
+    }));
+    return get_value(std::move(result));
+  };
+  EXPECT_TRUE(call_after_recovery([&] { return nodes_[1].end_prepared_transaction(global_id); }));
+  AdoptedTransaction adopted =
+      call_after_recovery([&] { return reports.adopt_prepared_transaction(global_id); });
   EXPECT_THAT(adopted.locks, ElementsAre(Field(&AdoptedLock::name, "report")));
   EXPECT_OK(adopted.transaction.end());
   EXPECT_EQ(try_lock(reports, "report"), StatusCode::ok);
