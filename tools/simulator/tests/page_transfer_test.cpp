@@ -108,15 +108,34 @@ class PageTransferTest : public testing::Test, private ClusterObserver {
   std::vector<std::pair<NodeId, EventType>> events_;
 };
 
-TEST_F(PageTransferTest, PageMovesInTwoRoundTripsWithAndWithoutAHolder) {
+TEST_F(PageTransferTest, PageMovesInFourHopsWithoutAHolderAndInThreeWithOne) {
   pass_page(1, acquire_lock(1, "@0/page", Mode::EX));
   scheduler_.run_for(10ms);
   LockId lock = LockId::none;
   EXPECT_EQ(count_move_hops(1, lock, 2), 4);
   for (const auto& [holder, waiter] : {std::pair(2, 3), std::pair(3, 1), std::pair(1, 2)}) {
     scheduler_.run_for(10ms);
-    EXPECT_LE(count_move_hops(holder, lock, waiter), 4);
+    EXPECT_LE(count_move_hops(holder, lock, waiter), 3);
   }
+}
+
+TEST_F(PageTransferTest, PageMovesAlongAQueueInOneHopPerWaiter) {
+  for (NodeId node = 1; node <= 4; ++node) {  // Each node then has its guard.
+    pass_page(node, acquire_lock(node, "@0/page", Mode::EX));
+  }
+  scheduler_.run_for(10ms);
+  std::array<LockId, 5> locks{LockId::none, acquire_lock(1, "@0/page", Mode::EX)};
+  for (NodeId node = 2; node <= 4; ++node) {
+    locks[node] = request_lock(node, "@0/page", Mode::EX);
+    scheduler_.run_for(10ms);
+  }
+  const TrueTime start_time = scheduler_.get_time();
+  for (NodeId node = 2; node <= 4; ++node) {
+    pass_page(node - 1, locks[node - 1]);
+    wait_for_event(node, EventType::granted);
+    EXPECT_EQ(read_page(node, locks[node]).page->version, version_);
+  }
+  EXPECT_EQ((scheduler_.get_time() - start_time) / kHopDelay, 3);
 }
 
 TEST_F(PageTransferTest, LockMessagePassesThePagesBeyondTheWindow) {
