@@ -16,7 +16,13 @@ Status KeeperQueryClient::start_query(KeeperQuery message, bool restarts_timeout
 
 void KeeperQueryClient::send_part(std::uint64_t id) {
   if (const auto entry = queries_.find(id); entry != queries_.end()) {
-    link_.send_request(entry->second.message,
+    Query& query = entry->second;
+    const MemberId keeper = context_.view.get_keeper();
+    // The link reports a change only to a request in flight, and none is during a retry's delay.
+    if (std::exchange(query.keeper, keeper) != keeper && query.message.cursor != 0) {
+      return handle_reply(id, {.outcome = KeeperOutcome::keeper_changed});
+    }
+    link_.send_request(query.message,
                        [this, id](const KeeperReply& reply) { handle_reply(id, reply); });
   }
 }

@@ -33,7 +33,8 @@ class KeeperQueryClient {
     bool restarts_timeout = false;
     Output output;
     EndHandler handle_end;
-    MonotonicTime start_time;  // Of its timeout.
+    MonotonicTime start_time;          // Of its timeout.
+    MemberId keeper = MemberId::none;  // Of the latest part. The cursor is an index of its store.
   };
 
   void send_part(std::uint64_t id);
