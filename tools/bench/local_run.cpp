@@ -16,8 +16,10 @@
 namespace interlock::bench {
 namespace {
 
-// After the last fault. A recovery that takes longer is reported as incomplete.
+// After the last fault and the load, which slows a recovery. One that takes longer is reported as
+// incomplete. A leave hands over each resource of its node.
 constexpr Duration kRecoveryTimeout = 20s;
+constexpr Duration kRecoveryTimeoutPerResource = 10us;
 constexpr Duration kFinishTimeout = 60s;
 
 // The history has no action that slows a node, so it gets the one whose eviction is as legitimate.
@@ -61,7 +63,9 @@ class Coordinator {
     }
     faults_.await_operator_command();
     const MonotonicTime recovery_deadline =
-        read_clock() + kRecoveryTimeout + plan_.get_recovery_handler_time();
+        std::max(read_clock(), origin + plan_.load_end) + kRecoveryTimeout +
+        kRecoveryTimeoutPerResource * (plan_.resource_count / plan_.node_count) +
+        plan_.get_recovery_handler_time();
     poll_until(
         [&] { return !tracker_.has_pending_recovery() || read_clock() > recovery_deadline; });
     state_->is_recovering = false;
