@@ -3,6 +3,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "runtime/fault_injection.hpp"
 #include "runtime/testing/attachment.hpp"
 
 namespace interlock {
@@ -117,6 +118,39 @@ TEST_P(LeaveTest, LockStaysUntilPublishedLeaseExpires) {
   ASSERT_TRUE(wait_until(read_lease));
   EXPECT_GE(grant_time.get(), promised_time);
   EXPECT_OK(leaving.get());
+}
+
+// With the delay, the whole handover would take over 6 s, and never stall.
+TEST_P(LeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
+  constexpr int kBatchCount = 120;
+  constexpr int kBatchSize = 500;
+  open_cluster(0s);
+  CompletionQueue queue = create_queue(0);
+  Transaction transaction = begin_transaction(0);
+  for (int index = 0; index < kBatchCount * kBatchSize;) {
+    for (int count = 0; count < kBatchSize; ++count) {
+      EXPECT_OK(queue.request_lock(&transaction, std::to_string(index++), Mode::NL, {}, nullptr));
+    }
+    for (int count = 0; count < kBatchSize; ++count) {
+      skip_to_event(queue, EventType::granted);
+    }
+  }
+  const Lock lock = get_value(get_client().acquire("@1/row", Mode::PR));
+  EXPECT_OK(queue.request_lock(nullptr, "@1/row", Mode::EX, {}, nullptr));
+  skip_to_event(queue, EventType::queued);
+  for (const Duration delay : {2ms, 5ms, 10ms, 20ms}) {
+    for (Node& node : nodes_) {
+      set_send_delay(node, delay);
+    }
+    acquire_lock(0, "@1/probe");  // The failure detector adapts to each step.
+  }
+  const std::uint64_t resource_count = nodes_[2].get_statistics().live_resource_count;
+  EXPECT_OK(nodes_[2].leave());
+
+  const std::uint64_t remaining_count = nodes_[2].get_statistics().live_resource_count;
+  EXPECT_GT(remaining_count, resource_count / 4);
+  skip_to_event(queue, EventType::granted);
+  EXPECT_OK(transaction.end({.acknowledge = true}));  // The other leaves then hand nothing over.
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, LeaveTest, testing::Bool());
