@@ -7,6 +7,7 @@
 #include <random>
 
 #include "client/request_limit.hpp"
+#include "client/slot_session_ring.hpp"
 #include "session/layout.hpp"
 #include "session/spin_policy.hpp"
 
@@ -93,6 +94,7 @@ class ClientSession {
   std::uint32_t advance_slot_cursor(std::uint32_t slot_end) {
     return slot_cursor_ = slot_cursor_ + 1 < slot_end ? slot_cursor_ + 1 : 0;
   }
+  SlotSessionRing& get_slot_sessions() { return slot_sessions_; }
   // Counts one fast grant, and returns whether to report it as a sample.
   bool count_fast_grant();
   void count_queue_overload_refusal() { add_to_counter(block_.queue_overload_refusal_count, 1); }
@@ -141,6 +143,7 @@ class ClientSession {
   std::uint64_t sequence_end_ = 0;
   std::uint32_t sample_countdown_ = 0;
   std::uint32_t slot_cursor_ = 0;
+  SlotSessionRing slot_sessions_{*this};
   SpinPolicy spin_policy_;
   std::minstd_rand random_;
   boost::container::small_vector<std::uint32_t, 2 * kIndexBatchSize> indexes_;

@@ -20,10 +20,7 @@ Status make_handle_error(std::string_view handle_name, const Client* owner) {
 
 ClientTransaction::ClientTransaction(std::shared_ptr<ClientSession> session,
                                      std::uint32_t victim_cost, NoticeTarget notice_target)
-    : home_session_(std::move(session)),
-      notice_target_(notice_target),
-      victim_cost_(victim_cost),
-      initial_transfer_count_(home_session_->get_block().transfer_count) {}
+    : home_session_(std::move(session)), notice_target_(notice_target), victim_cost_(victim_cost) {}
 
 Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
     Client& client, std::optional<TransactionId> joined_id, const TransactionOptions& options,
@@ -145,11 +142,19 @@ Status ClientTransaction::roll_back_to(Savepoint savepoint, const UndoFunction& 
   return {};
 }
 
+ClientSession& ClientTransaction::select_slot_session() {
+  if (!has_used_fast_slot_) {
+    slot_session_ = &home_session_->get_slot_sessions().select_session();
+    initial_transfer_count_ = slot_session_->get_block().transfer_count;
+  }
+  return *slot_session_;
+}
+
 template <typename Visitor>
 void ClientTransaction::visit_fast_locks(Visitor&& visit) {
   for (std::size_t word = 0; word < fast_slot_masks_.size(); ++word) {
     for (std::uint64_t mask = fast_slot_masks_[word]; mask != 0; mask &= mask - 1) {
-      const FastSlotReference reference(*home_session_, word * 64 + std::countr_zero(mask));
+      const FastSlotReference reference(*slot_session_, word * 64 + std::countr_zero(mask));
       const auto [lock, state] = reference.get_slot().load_state();
       if (state != FastState::free && reference.get_slot().get_transaction() == handle_) {
         visit(reference, lock);
@@ -215,7 +220,7 @@ Result<bool> ClientTransaction::end(ClientSession& session, Operation operation)
   }
   // A transfer has begun the transaction in the engine, even if the slot has been reused since.
   needs_engine |=
-      has_used_fast_slot_ && home_session_->get_block().transfer_count != initial_transfer_count_;
+      has_used_fast_slot_ && slot_session_->get_block().transfer_count != initial_transfer_count_;
   // The record gives the index's next handle another generation, which a late cancel cannot name.
   get_client().get_handles().store_record(handle_, HandleState::ended);
   if (!needs_engine && session.try_return_handle(handle_)) {

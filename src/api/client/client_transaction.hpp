@@ -83,6 +83,8 @@ class ClientTransaction {
   // A joined transaction may hold locks on another node.
   bool has_started() const { return is_admitted_ || is_joined_ || name_filter_.any(); }
   void announce(ClientSession& session, std::string_view label = {});
+  // For the thread of home_session_. The choice is final once a slot has been recorded.
+  ClientSession& select_slot_session();
   void record_fast_slot(std::uint32_t slot_index) {
     has_used_fast_slot_ = true;
     fast_slot_masks_[slot_index / 64] |= std::uint64_t{1} << slot_index % 64;
@@ -94,10 +96,11 @@ class ClientTransaction {
   Handle find_fast_lock(const HashedName& name, Mode mode);
   void transfer_fast_locks(ClientSession& session);
 
-  const std::shared_ptr<ClientSession> home_session_;  // Has all its fast locks.
+  const std::shared_ptr<ClientSession> home_session_;
+  ClientSession* slot_session_ = nullptr;  // Has all its fast locks.
   const NoticeTarget notice_target_;
   const std::uint32_t victim_cost_;
-  const std::uint64_t initial_transfer_count_;
+  std::uint64_t initial_transfer_count_ = 0;  // Of slot_session_.
   TransactionId id_;
   Handle handle_ = 0;
   std::mutex mutex_;

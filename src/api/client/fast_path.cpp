@@ -51,45 +51,51 @@ std::optional<std::uint32_t> find_unused_slot(ClientSession& session) {
 
 // Returns an unused slot and the handle of its next lock. A slot keeps its handle's index until a
 // transfer, so the handle's record does not change from lock to lock.
-std::optional<FastGrant> prepare_slot(ClientSession& session) {
-  const std::optional<std::uint32_t> index = find_unused_slot(session);
+std::optional<FastGrant> prepare_slot(ClientSession& session, ClientSession& slot_session) {
+  const std::optional<std::uint32_t> index = find_unused_slot(slot_session);
   if (!index) {
+    session.get_slot_sessions().record_full_session(slot_session);
     return std::nullopt;
   }
-  const FastSlot& slot = session.get_block().fast_slots[*index];
+  const FastSlot& slot = slot_session.get_block().fast_slots[*index];
   const auto [lock, state] = slot.load_state();
   if (state == FastState::free && lock != 0) [[likely]] {
     return FastGrant{make_handle(get_handle_generation(lock) + 1, get_handle_index(lock)), *index};
   }
   HandleTable& handles = session.get_client().get_handles();
   if (state == FastState::transferred) {
-    unlink_record(handles, lock, get_location(session, *index), slot, HandleState::lock);
+    unlink_record(handles, lock, get_location(slot_session, *index), slot, HandleState::lock);
   }
   const Handle new_lock = session.take_handle();
-  handles.store_record(new_lock, HandleState::fast_lock, get_location(session, *index));
+  handles.store_record(new_lock, HandleState::fast_lock, get_location(slot_session, *index));
   return FastGrant{new_lock, *index};
 }
 
 }  // namespace
 
-std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const HashedName& name,
-                                               Mode mode, FastLock lock) {
+std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, ClientSession& slot_session,
+                                               const HashedName& name, Mode mode, FastLock lock) {
   const Client& client = session.get_client();
   const DelegationTable& delegations = client.get_page().delegations;
   lock.token = delegations.find_token(name, mode);
-  const std::optional<FastGrant> grant =
-      lock.token != 0 && client.can_grant_locally() ? prepare_slot(session) : std::nullopt;
+  const std::optional<FastGrant> grant = lock.token != 0 && client.can_grant_locally()
+                                             ? prepare_slot(session, slot_session)
+                                             : std::nullopt;
   if (!grant) {
     return std::nullopt;
   }
   lock.lock = grant->lock;
   session.get_client().get_handles().store_owner(lock.lock, lock.transaction);
-  FastSlot& slot = session.get_block().fast_slots[grant->slot_index];
-  if (!slot.try_acquire(lock, session.get_block().is_active,
+  FastSlot& slot = slot_session.get_block().fast_slots[grant->slot_index];
+  if (!slot.try_acquire(lock, slot_session.get_block().is_active,
                         delegations.get_token_word(lock.token))) [[unlikely]] {
+    // Any operation activates a session, and the request itself goes to `session`.
+    if (&slot_session != &session && slot_session.get_block().is_active == 0) {
+      slot_session.submit_operation({.type = OperationType::refill_ring, .argument = kSessionPort});
+    }
     return std::nullopt;
   }
-  if (session.count_fast_grant()) [[unlikely]] {
+  if (slot_session.count_fast_grant()) [[unlikely]] {
     session.submit_operation({.type = OperationType::sample_fast_grant, .mode = mode}, name.bytes);
   }
   return grant;

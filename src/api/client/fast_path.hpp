@@ -12,11 +12,11 @@ struct FastGrant {
   std::uint32_t slot_index = 0;
 };
 
-// Grants `name` in `mode` if its delegation is published, the lease is valid and `session` has a
-// free slot. `lock` gives the transaction and the notice target. In a steady state it writes only
-// to the session's block.
-std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, const HashedName& name,
-                                               Mode mode, FastLock lock);
+// Grants `name` in `mode` if its delegation is published, the lease is valid and `slot_session`
+// has a free slot. That is `session`, or one of its SlotSessionRing. `lock` gives the transaction
+// and the notice target. In a steady state it writes only to the block of `slot_session`.
+std::optional<FastGrant> try_acquire_fast_lock(ClientSession& session, ClientSession& slot_session,
+                                               const HashedName& name, Mode mode, FastLock lock);
 
 // One slot of any session of a client.
 class FastSlotReference {

@@ -206,7 +206,10 @@ Handle RequestSubmitter::try_fast_path(const HashedName& name, Mode mode) {
     lock.transaction = transaction_->handle_;
     lock.transaction_sequence = transaction_->id_.sequence;
   }
-  const std::optional<FastGrant> grant = try_acquire_fast_lock(session_, name, mode, lock);
+  ClientSession& slot_session =
+      transaction_ != nullptr ? transaction_->select_slot_session() : session_;
+  const std::optional<FastGrant> grant =
+      try_acquire_fast_lock(session_, slot_session, name, mode, lock);
   if (grant && transaction_ != nullptr) {
     transaction_->record_fast_slot(grant->slot_index);
   }

@@ -1,5 +1,6 @@
 // Locks that sessions grant to themselves, in the embedding process and in an attached one.
 #include <atomic>
+#include <set>
 
 #include "dispatch/active_sessions.hpp"
 #include "runtime/testing/attachment.hpp"
@@ -198,6 +199,27 @@ TEST_P(FastPathTest, RecallFindsLockInLastSlot) {
   std::vector<Transaction> transactions;
   while (block.fast_slot_end != kSlotCount) {
     transactions.push_back(begin_with_fast_lock(Mode::CR).first);
+  }
+  transactions.erase(transactions.begin(), transactions.end() - 1);
+  EXPECT_CODE(nodes_[2].acquire(kTable, Mode::EX, {.no_wait = true}), conflict);
+  transactions.clear();
+  acquire_lock(2, kTable);
+}
+
+TEST_P(FastPathTest, RecallFindsLockInSlotOfThirdSession) {
+  detail::SlotSessionRing& ring =
+      detail::HandleAccess::get_client(get_node()).get_session()->get_slot_sessions();
+  std::vector<Transaction> transactions;
+  std::set<const detail::ClientSession*> granting_sessions;
+  while (granting_sessions.size() < 3) {
+    ASSERT_LT(transactions.size(), 100'000);
+    const detail::ClientSession& session = ring.select_session();
+    const std::uint64_t previous_count = session.get_block().fast_grant_count;
+    EXPECT_OK(transactions.emplace_back(get_value(get_node().begin_transaction()))
+                  .acquire(kTable, Mode::CR));
+    if (session.get_block().fast_grant_count != previous_count) {
+      granting_sessions.insert(&session);
+    }
   }
   transactions.erase(transactions.begin(), transactions.end() - 1);
   EXPECT_CODE(nodes_[2].acquire(kTable, Mode::EX, {.no_wait = true}), conflict);
