@@ -67,14 +67,14 @@ A page that is read before it is written maps the zero page, and the write then 
 a restoration, where bit-field initializers read new pool records, and 6% of all samples of a load, in the client's tables. Pool chunks and index
 segments are now populated by one call, and the client writes a new handle's entries first.
 
-## Open: releases have no window (NODE-43)
+## Releases had no window (NODE-43)
 
 Requests wait for their answers, but releases have none. In the run of 24 million locks, three nodes released faster than the fourth could apply, so its connections
 filled, and it answered pings after 32, 204 and 291 ms. Its longest step was probably the merge of input after a stall, which reads 1 MiB; no profile confirms that.
 The first three builds did not show it, but each had had demotions in the phase before.
 
 The design that follows: every few thousandth release to a master asks for an acknowledgement, and a requester keeps further releases that nobody awaits in a
-list while two are outstanding. It was not built.
+list while two are outstanding. [Another one](release-window.md) was built.
 
 ## The index of locks by name
 

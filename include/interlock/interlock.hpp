@@ -194,8 +194,8 @@ inline constexpr std::size_t kMaxQueueBacklog = std::size_t{1} << 20;
 // produces no event. An accepted lock request ends in exactly one `granted` or `failed`, after at
 // most one `queued`. Events of one lock arrive in order. While kMaxQueueBacklog events wait for
 // poll(), new requests get `retryable`. Once their delay has exceeded 10 ms for 500 ms, so do new
-// transactions. Destroying a queue cancels no request and releases no lock: it waits for its disk
-// operations, and later events are dropped.
+// transactions; after a failover, that limit is 2 s. Destroying a queue cancels no request and
+// releases no lock: it waits for its disk operations, and later events are dropped.
 class INTERLOCK_API CompletionQueue {
  public:
   CompletionQueue(CompletionQueue&&) noexcept;

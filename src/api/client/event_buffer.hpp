@@ -23,6 +23,7 @@ class EventBuffer {
   static constexpr std::size_t kBacklogThreshold = 128;
 
   std::size_t get_size() const { return events_.size() - head_index_ + resolved_events_.size(); }
+  bool has_admissions() const { return !admissions_.empty(); }
   std::size_t get_deferred_count() const { return deferred_events_.size(); }
 
   // The next `count` calls of push_event() will not allocate, except for `admitted`.
@@ -30,9 +31,9 @@ class EventBuffer {
   void push_event(const Event& event) {
     event.type == EventType::admitted ? admissions_.push_back(event) : events_.push_back(event);
   }
-  // Appends waiting `admitted` events until the queue, which has `unread_count` events outside this
-  // buffer, has kBacklogThreshold. So that other work starves none, appends at least one for that
-  // many taken events. Returns whether the queue is then at the threshold.
+  // Appends waiting `admitted` events until the queue, which has a backlog of `unread_count`
+  // outside this buffer, has kBacklogThreshold. So that other work starves none, appends at least
+  // one for that many taken events. Returns whether the queue is then at the threshold.
   bool admit_transactions(std::size_t unread_count);
   void admit_all_transactions() { append_admissions(admissions_.size()); }
   // Stores up to output.size() events, and returns their number.

@@ -54,8 +54,13 @@ Status EventQueue::Submission::check_backlog() {
 }
 
 Status EventQueue::Submission::check_overload() {
-  if (!is_behind() || !queue_.overload_.try_refuse_transaction(posix::read_boot_clock()))
-      [[likely]] {
+  if (!is_behind()) [[likely]] {
+    return {};
+  }
+  if (queue_.client_->get_page().is_failing_over) {
+    queue_.overload_.record_failover();
+  }
+  if (!queue_.overload_.try_refuse_transaction(posix::read_boot_clock())) {
     return {};
   }
   session_.count_queue_overload_refusal();
@@ -174,24 +179,17 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
     has_reported_stop_ = true;
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, client_->get_socket(), nullptr);
   }
-  const auto get_unread_count = [this] { return ring_.get_size() + ring_.header.overflow_count; };
   std::size_t count = 0;
   do {
     read_ring(events.size() - count - std::min(events.size() - count, buffer_.get_size()));
-    buffer_.admit_transactions(get_unread_count());
+    buffer_.admit_transactions(buffer_.has_admissions() ? count_backlog() : 0);
     if (buffer_.get_size() + buffer_.get_deferred_count() != 0) {
       count += buffer_.take_events(events.subspan(count), client_->get_lease_state());
     }
   } while (count < events.size() && buffer_.get_deferred_count() != 0 && ring_.get_size() != 0);
   pending_.deliver_events(events.first(count));
   const MonotonicTime grant_deadline = pending_.expire_grants(buffer_);
-  if (!buffer_.admit_transactions(get_unread_count()) || !client_->get_page().is_admission_enabled)
-      [[likely]] {
-    overload_.end_backlog();
-  } else if (!overload_.is_behind() || !buffer_.has_marked_backlog()) {
-    overload_.begin_sample(posix::read_boot_clock());
-    buffer_.mark_backlog(get_unread_count());
-  }
+  update_admission();
   has_buffered_events_.store(buffer_.get_size() != 0, std::memory_order_relaxed);
   has_pending_operations_.store(pending_.get_size() != 0, std::memory_order_relaxed);
   if (count != 0) {
@@ -211,6 +209,28 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
     update_exported_descriptor();
   }
   return count;
+}
+
+// The position of the engine is a contended cache line, so a queue with few requests omits it.
+std::size_t EventQueue::count_backlog() const {
+  const bool may_have_operations = pending_.get_size() >= EventBuffer::kBacklogThreshold / 2;
+  return ring_.get_size() + ring_.header.overflow_count +
+         (may_have_operations ? submissions_->estimate_unread_count() : 0);
+}
+
+void EventQueue::update_admission() {
+  const NodePage& page = client_->get_page();
+  if (!buffer_.admit_transactions(count_backlog()) || !page.is_admission_enabled) [[likely]] {
+    overload_.end_backlog();
+  } else if (!overload_.is_behind() || !buffer_.has_marked_backlog()) {
+    overload_.begin_sample(posix::read_boot_clock());
+    buffer_.mark_backlog(ring_.get_size() + ring_.header.overflow_count);
+  }
+  // The operations of the backlog may have no completion. This one ends at once.
+  if (buffer_.has_admissions() && buffer_.get_size() == 0 &&
+      !std::exchange(has_requested_wakeup_, true)) {
+    client_->get_session()->submit_operation({.type = OperationType::await_lease, .port = port_});
+  }
 }
 
 void EventQueue::check_node() {
@@ -265,6 +285,7 @@ void EventQueue::read_ring(std::size_t max_count) {
       if (const Completion completion = ring_.take_completion();
           completion.kind == CompletionKind::lease) [[unlikely]] {
         lease_wait_deadline_.reset();
+        has_requested_wakeup_ = false;
       } else {
         pending_.translate_event(completion.event, buffer_);
         max_count -= completion.event.type == EventType::admitted ? 0 : 1;  // It waits apart.

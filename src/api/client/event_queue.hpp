@@ -16,7 +16,9 @@ class EventQueue {
   // Holds the queue's mutex while a call submits.
   class Submission {
    public:
-    explicit Submission(EventQueue& queue) : queue_(queue), lock_(queue.mutex_) {}
+    explicit Submission(EventQueue& queue) : queue_(queue), lock_(queue.mutex_) {
+      queue.submissions_ = &session_.get_block().submissions;
+    }
 
     PoolIndex add_operation(const PendingOperation& operation);
     PoolIndex add_disk_operation(DiskTransfer transfer, void* context);
@@ -68,6 +70,10 @@ class EventQueue {
 
   // These need mutex_.
   void read_ring(std::size_t max_count);
+  // Lets waiting transactions start as far as the backlog permits, and measures its delay.
+  void update_admission();
+  // The events that the engine has published, and the operations that it has yet to run.
+  std::size_t count_backlog() const;
   void update_exported_descriptor();
   // In an attached process: ends the operations that a silent node delays beyond their limits.
   void check_node();
@@ -104,6 +110,8 @@ class EventQueue {
   std::atomic<MonotonicTime> node_check_time_ = kNever;
   std::atomic<bool> has_new_check_time_ = false;      // A poll in progress must shorten its wait.
   std::optional<MonotonicTime> lease_wait_deadline_;  // Of an unanswered await_lease.
+  const SubmissionRing* submissions_ = nullptr;       // Of the thread that has submitted last.
+  bool has_requested_wakeup_ = false;  // A completion follows the operations that delay admission.
   OverloadDetector overload_;
 };
 

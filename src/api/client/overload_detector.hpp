@@ -17,13 +17,21 @@ class OverloadDetector {
   static constexpr Duration kOnsetTime = std::chrono::milliseconds(500);
   static constexpr Duration kExpiryTime = std::chrono::milliseconds(100);
 
+  // A failure leaves a backlog that is no overload. So this replaces kMaxDelay from
+  // record_failover() until the backlog ends, or a transaction is refused.
+  static constexpr Duration kMaxFailoverDelay = std::chrono::seconds(2);
+
+  void record_failover() { max_delay_ = kMaxFailoverDelay; }
   bool is_behind() const { return sample_time_ != kNever; }
   // Follows a poll that has left no backlog.
-  void end_backlog() { sample_time_ = kNever; }
+  void end_backlog() {
+    sample_time_ = kNever;
+    max_delay_ = kMaxDelay;
+  }
   // Follows a poll that has left a backlog, with no event of the previous sample.
   void begin_sample(MonotonicTime now) {
     advance_time(now);
-    if (!is_behind() || now - sample_time_ < kMaxDelay) {
+    if (!is_behind() || now - sample_time_ < max_delay_) {
       delayed_duration_ = {};
     }
     sample_time_ = now;
@@ -32,10 +40,11 @@ class OverloadDetector {
   // Returns whether a new transaction is refused. Requires is_behind().
   bool try_refuse_transaction(MonotonicTime now) {
     advance_time(now);
-    if (delayed_duration_ < (now < end_time_ ? kMaxDelay : kOnsetTime)) {
+    if (delayed_duration_ < std::max(max_delay_, now < end_time_ ? Duration() : kOnsetTime)) {
       return false;
     }
     end_time_ = now + kExpiryTime;
+    max_delay_ = kMaxDelay;
     return true;
   }
 
@@ -45,9 +54,10 @@ class OverloadDetector {
     delayed_duration_ += std::min(now - std::exchange(last_call_time_, now), kExpiryTime);
   }
 
+  Duration max_delay_ = kMaxDelay;
   MonotonicTime sample_time_ = kNever;
   MonotonicTime last_call_time_;
-  Duration delayed_duration_{};  // Since the delay was last below kMaxDelay.
+  Duration delayed_duration_{};  // Since the delay was last below max_delay_.
   MonotonicTime end_time_;
 };
 

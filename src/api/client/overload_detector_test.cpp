@@ -44,6 +44,19 @@ TEST_F(OverloadDetectorTest, AcceptsBurstAfterOverloadHasExpired) {
   EXPECT_EQ(count_refusals(500ms, 1h), 0);
 }
 
+TEST_F(OverloadDetectorTest, RefusesDuringFailoverOnlyBeyondItsMaxDelay) {
+  detector_.record_failover();
+  EXPECT_EQ(count_refusals(9s, 1500ms), 0);
+  EXPECT_EQ(count_refusals(2100ms, 1h), 100);
+}
+
+TEST_F(OverloadDetectorTest, ForgetsFailoverOnceBacklogHasEnded) {
+  detector_.record_failover();
+  EXPECT_EQ(count_refusals(1s, 20ms), 0);
+  detector_.end_backlog();
+  EXPECT_EQ(count_refusals(600ms, 20ms), 100);
+}
+
 TEST_F(OverloadDetectorTest, AcceptsBurstAfterPause) {
   detector_.begin_sample(now_);
   now_ += 5s;

@@ -92,6 +92,7 @@ struct Dispatcher::Connection {
   bool has_missed_turn = false;
   bool is_paused = false;  // In the latest round.
   bool has_hung_up = false;
+  bool has_sent_release_marker = false;  // In its latest turn. See ReleaseWindow.
   ScanCursor cleanup_cursor;
   MonotonicTime cleanup_start_time;
 };
@@ -319,11 +320,22 @@ bool Dispatcher::run_operations() {
   return has_worked;
 }
 
+// A client that releases many locks advances no faster than their masters.
+std::size_t Dispatcher::run_turn(Connection& connection, std::size_t max_count) {
+  if (connection.has_sent_release_marker && context_.engine.is_release_window_full()) [[unlikely]] {
+    return 0;
+  }
+  const std::uint64_t marker_count = context_.engine.get_release_marker_count();
+  const std::size_t count = run_client(connection, max_count);
+  connection.has_sent_release_marker = context_.engine.get_release_marker_count() != marker_count;
+  return count;
+}
+
 std::size_t Dispatcher::run_round() {
   const std::size_t share = compute_client_share(polled_connections_.size());
   std::size_t operation_count = 0;
   for (Connection* const connection : polled_connections_) {
-    operation_count += connection->client.is_closed ? 0 : run_client(*connection, share);
+    operation_count += connection->client.is_closed ? 0 : run_turn(*connection, share);
   }
   return operation_count;
 }
@@ -353,7 +365,7 @@ std::size_t Dispatcher::run_round() {
     }
     const bool has_submissions = client.reader.has_submissions();
     const MonotonicTime start_time = has_submissions ? posix::read_boot_clock() : context_.now;
-    const std::size_t count = run_client(
+    const std::size_t count = run_turn(
         *connection, turn == FairShare::Turn::full ? share : kReducedTurnSize - reduced_count);
     if (count != 0) {
       fair_share_.charge_time(client.lockspace, posix::read_boot_clock() - start_time);
@@ -446,7 +458,8 @@ bool Dispatcher::clean_closed_clients() {
     if (client.disk_operation_count != 0 || context_.now < connection->cleanup_start_time) {
       return false;
     }
-    if (connection->cleanup_cursor && !std::exchange(has_worked, true)) {
+    if (connection->cleanup_cursor && !context_.engine.is_release_window_full() &&
+        !std::exchange(has_worked, true)) {
       if (context_.adopted_locks.remove_client(client, context_.engine)) {
         throw SelfFenceError(
             "an attached recovery handler ended with adopted write locks after "

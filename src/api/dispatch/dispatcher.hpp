@@ -129,6 +129,7 @@ class Dispatcher final : private RequesterObserver {
   bool try_stop_polling(Connection& connection);
   // Returns the number of operations that it ran, with their extra work.
   std::size_t run_client(Connection& connection, std::size_t max_count);
+  std::size_t run_turn(Connection& connection, std::size_t max_count);
   void close_client(Connection& connection, std::string_view reason);
   // Ends a slice of the locks of closed clients, and removes those that have none left.
   bool clean_closed_clients();

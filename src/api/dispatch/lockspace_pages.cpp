@@ -69,6 +69,7 @@ void LockspacePages::publish_lockspace_fields(LockspaceId lockspace, NodePage& p
   page.lock_capacity.set_counts(limits.max_lock_count, usage.get_quota_lock_count());
   page.transaction_capacity.set_counts(limits.max_transaction_count, usage.transaction_count);
   store_changed_value(page.is_thrashing, engine_.is_thrashing(lockspace));
+  store_changed_value(page.is_failing_over, engine_.is_failing_over());
 }
 
 void LockspacePages::copy_node_fields(NodePage& page) const {

@@ -110,6 +110,7 @@ struct NodePage {
   alignas(kCacheLineSize) DelegationTable delegations;
   alignas(kCacheLineSize) std::atomic<std::uint32_t> protocol_version;  // The active one.
   std::atomic<bool> is_page_memory_full;
+  std::atomic<bool> is_failing_over;  // See NodeContext::is_failing_over().
   // At least as recent as each grant that a client can see.
   alignas(kCacheLineSize) std::atomic<CommitNumber> commit_number;
   alignas(kCacheLineSize) std::array<

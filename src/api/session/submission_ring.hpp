@@ -22,6 +22,13 @@ struct SubmissionRing {
     return (sizeof(Operation) + payload_size + 7) / 8 * 8;
   }
 
+  // An estimate of the operations that the engine has not taken, for names of 16 bytes.
+  std::size_t estimate_unread_count() const {
+    const std::uint64_t position = read_position.load(std::memory_order_acquire);
+    const std::uint64_t end_position = write_position.load(std::memory_order_acquire);
+    return (end_position - std::min(position, end_position)) / get_record_size(16);
+  }
+
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_position;
   alignas(kCacheLineSize) std::atomic<std::uint64_t> read_position;
   alignas(kCacheLineSize)

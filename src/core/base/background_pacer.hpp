@@ -10,8 +10,11 @@
 namespace interlock {
 
 // A request's latency is a multiple of the event loop's iterations, which lengthen with the load.
-// So a busy node runs one slice per kIterationCount of them, and any other runs its slices back to
-// back. See journal/shard-changes.md. It reads no clock, so a simulation replays. Not thread-safe.
+// So a busy node runs at most one slice per kIterationCount of them, and any other runs its slices
+// back to back. A slice lasts until its iteration has ended and its messages are answered, and a
+// busy node then pauses for kPauseFactor times as long. So it also yields to a receiver that lacks
+// time. See journal/failover-overload.md. It reads no clock, so a simulation replays. Not
+// thread-safe.
 class BackgroundPacer {
  public:
   // Call it at least once per iteration. `request_count` is the number of requests that this node
@@ -33,12 +36,23 @@ class BackgroundPacer {
   bool is_busy() const { return is_busy_; }
   // When a busy node runs its next slice.
   MonotonicTime get_next_time() const {
-    return slice_time_ + std::clamp(kIterationCount * mean_length_, kMinInterval, kMaxInterval);
+    return std::max(pause_end_time_, slice_time_ + std::clamp(kIterationCount * mean_length_,
+                                                              kMinInterval, kMaxInterval));
   }
-  void record_slice(MonotonicTime now) { slice_time_ = now; }
+  void record_slice(MonotonicTime now) {
+    slice_time_ = now;
+    is_slice_running_ = true;
+  }
+  // Another slice could run at `now`.
+  void record_readiness(MonotonicTime now) {
+    if (now != slice_time_ && std::exchange(is_slice_running_, false)) {
+      pause_end_time_ = now + kPauseFactor * std::min(now - slice_time_, kMaxInterval);
+    }
+  }
 
  private:
   static constexpr int kIterationCount = 8;
+  static constexpr int kPauseFactor = 2;
   static constexpr int kSmoothingDivisor = 8;
   static constexpr Duration kMinInterval = std::chrono::microseconds(125);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(4);
@@ -52,6 +66,8 @@ class BackgroundPacer {
   std::uint64_t sampled_request_count_ = 0;
   bool is_busy_ = false;
   MonotonicTime slice_time_;
+  bool is_slice_running_ = false;
+  MonotonicTime pause_end_time_;
 };
 
 }  // namespace interlock

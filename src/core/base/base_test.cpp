@@ -140,6 +140,17 @@ TEST(TextTest, EscapesControlBytes) {
   EXPECT_EQ(escape_bytes(std::string_view("a\\\n\x1b\0\xff", 6)), R"(a\\\x0a\x1b\x00\xff)");
 }
 
+TEST(BackgroundPacerTest, PausesForTwiceTheDurationOfASlice) {
+  using namespace std::chrono_literals;
+  const MonotonicTime start_time(1h);
+  BackgroundPacer pacer;
+  pacer.record_slice(start_time);
+  pacer.record_readiness(start_time);  // In the slice's own iteration.
+  pacer.record_readiness(start_time + 1ms);
+  pacer.record_readiness(start_time + 2ms);
+  EXPECT_EQ(pacer.get_next_time(), start_time + 3ms);
+}
+
 TEST(BackgroundPacerTest, PacesOnlyBusyNodeAndYieldsToLongIterations) {
   using std::chrono::microseconds;
   BackgroundPacer pacer;

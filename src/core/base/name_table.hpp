@@ -18,10 +18,13 @@ class NameTable {
     });
   }
 
-  // The two dependent cache misses of find(). prefetch_record() reads the slot.
+  // The two dependent cache misses of find(). prefetch_record() reads the slot, and returns the
+  // index of the record that probably has the name, or 0.
   void prefetch_slot(std::uint64_t hash) const { index_.prefetch_slot(hash); }
-  void prefetch_record(std::uint64_t hash) const {
-    records_.prefetch_record(index_.find_first(hash));
+  PoolIndex prefetch_record(std::uint64_t hash) const {
+    const PoolIndex index = index_.find_first(hash);
+    records_.prefetch_record(index);
+    return index;
   }
 
   // `name` must not be in the table.

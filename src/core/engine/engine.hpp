@@ -132,6 +132,9 @@ class Engine {
   bool has_running_recovery() const;
   // Whether an acknowledged release or a change of the log is incomplete. It can outlast its lock.
   bool has_pending_acknowledgement() const;
+  // See ReleaseWindow. A caller that has raised the count waits while the window is full.
+  std::uint64_t get_release_marker_count() const;
+  bool is_release_window_full() const;
   // Returns the unused reservations, delegations and upgrade rights, which masters would retain
   // after leave(). The driver calls it at least two round trips earlier.
   void return_revocable_grants();
@@ -246,6 +249,7 @@ class Engine {
   // Returns null unless this node is the keeper, and has loaded the lock log.
   const LockStore* find_lock_store() const;
   RebuildProgress get_rebuild_progress() const;
+  bool is_failing_over() const;  // See NodeContext.
   Statistics get_statistics() const;
   // Of any lockspace that has one.
   const std::optional<ThrashingPeriod>& get_thrashing_period() const;

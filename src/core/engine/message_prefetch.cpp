@@ -10,6 +10,21 @@ Field read_first_field(const Frame& frame) {
   return field;
 }
 
+// Needs is_answer(frame).
+LockId read_answered_lock(const Frame& frame) {
+  Decoder decoder(frame.payload);
+  MasterHandle handle = 0;
+  LockId lock = LockId::none;
+  decoder.read_message_field(handle);
+  decoder.read_message_field(lock);
+  return lock;
+}
+
+bool is_answer(const Frame& frame) {
+  return frame.type == GrantedMessage::kType || frame.type == QueuedMessage::kType ||
+         frame.type == BoundMessage::kType;
+}
+
 bool is_routed(const Frame& frame) {
   return frame.type == AcquireMessage::kType || frame.type == RestoreMessage::kType;
 }
@@ -20,7 +35,8 @@ bool has_master_handle(const Frame& frame) {
 
 // A message leads to two records, of which the first has the index of the second. Returns
 // PrefetchedMessage::key.
-std::uint64_t prefetch_first_record(const ServingRoles& serving, const Frame& frame) {
+std::uint64_t prefetch_first_record(const ServingRoles& serving, const LockTable& table,
+                                    MemberId sender, const Frame& frame) {
   if (is_routed(frame)) {
     const HashedName name(read_first_field<Route>(frame).name);
     serving.master.get_resources().prefetch_slot(name.hash);
@@ -33,31 +49,62 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const Frame& fr
     serving.master.get_queues().get_locks().prefetch_record(handle);
     return handle;
   }
+  if (is_answer(frame)) {
+    const PoolIndex lock = get_record_index(read_answered_lock(frame));
+    table.get_locks().prefetch_record(lock);
+    return lock;
+  }
+  if (frame.type == WitnessRecordMessage::kType) {
+    const HashedName name(decode<WitnessRecordMessage>(frame.payload).name);
+    if (const WitnessRecordSet* const records = serving.witness.find_record_set(sender)) {
+      records->prefetch_slot(name.hash);
+    }
+    return name.hash;
+  }
   return 0;
 }
 
-void prefetch_second_record(const Master& master, const PrefetchedMessage& message) {
+// Returns the probable resource of a routed message, and otherwise 0.
+PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& table,
+                                 MemberId sender, const PrefetchedMessage& message) {
+  const Master& master = serving.master;
   const Pool<MasterLock>& locks = master.get_queues().get_locks();
   if (is_routed(message.frame)) {
-    master.get_resources().prefetch_record(message.key);
-  } else if (has_master_handle(message.frame) && locks.contains(message.key)) {
-    master.get_resources().get_records().prefetch_record(locks[message.key].resource);
+    return master.get_resources().prefetch_record(message.key);
   }
+  if (has_master_handle(message.frame) && locks.contains(message.key)) {
+    master.get_resources().get_records().prefetch_record(locks[message.key].resource);
+  } else if (is_answer(message.frame) && table.get_locks().contains(message.key)) {
+    table.get_requests().prefetch_record(table[message.key].request);
+    table.get_transactions().get_records().prefetch_record(table[message.key].transaction);
+  } else if (message.frame.type == WitnessRecordMessage::kType) {
+    if (const WitnessRecordSet* const records = serving.witness.find_record_set(sender)) {
+      records->prefetch_record(message.key);
+    }
+  }
+  return 0;
 }
 
 }  // namespace
 
 [[gnu::flatten]] MessageBatch take_message_batch(const ServingRoles& serving,
+                                                 const LockTable& table, MemberId sender,
                                                  std::string_view& messages) {
   MessageBatch batch;
   std::string_view remainder = messages;
   while (batch.size() < batch.capacity() && !remainder.empty()) {
     const Frame frame = take_frame(remainder);
-    batch.push_back({frame, prefetch_first_record(serving, frame)});
+    batch.push_back({frame, prefetch_first_record(serving, table, sender, frame)});
   }
   messages = remainder;
+  boost::container::static_vector<PoolIndex, MessageBatch::static_capacity> resources;
   for (const PrefetchedMessage& message : batch) {
-    prefetch_second_record(serving.master, message);
+    if (const PoolIndex resource = prefetch_second_record(serving, table, sender, message)) {
+      resources.push_back(resource);
+    }
+  }
+  for (const PoolIndex resource : resources) {
+    serving.master.get_queues().prefetch_holders(serving.master.get_resources()[resource].queues);
   }
   return batch;
 }

@@ -63,6 +63,12 @@ class HolderLists {
                                    : IndexList<MasterLock>(heads.index_);
   }
 
+  // Starts to load the record at which get_holders() begins.
+  void prefetch_holders(const QueueHeads& heads) const {
+    heads.is_expanded_ != 0 ? expansions_.prefetch_record(heads.index_)
+                            : locks_.prefetch_record(heads.index_);
+  }
+
   void add_holder(QueueHeads& heads, MasterLockIndex lock, Mode mode, bool is_revocable) {
     if ((heads.held_modes_ & ~get_mode_bit(mode)) != 0) {
       expand_heads(heads);

@@ -47,6 +47,9 @@ class WitnessRecordSet {
   bool erase_obsolete_records(std::uint32_t slot_count);
 
   void prefetch_slot(std::uint64_t name_hash) const { heads_.prefetch_slot(name_hash); }
+  void prefetch_record(std::uint64_t name_hash) const {
+    records_.prefetch_record(heads_.find_first(name_hash));
+  }
   // Only the records that overlap `range` count.
   Bound get_bound(const HashedName& name, RangeView range = {}) const;
   // Erases the records of `name`, and returns them.

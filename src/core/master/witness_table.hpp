@@ -51,6 +51,9 @@ class WitnessTable {
   bool has_background_work() const { return reset_nodes_ != 0; }
   void run_slice();
 
+  const WitnessRecordSet* find_record_set(MemberId master) const {
+    return record_sets_[get_node(master)].get();
+  }
   std::uint32_t get_record_count() const;
   void trim_memory(TrimBudget& budget);
 

@@ -26,6 +26,7 @@ struct NodeContext {
   MonotonicTime now;
   MonotonicTime lease_expiry;
   MonotonicTime view_lease_expiry = MonotonicTime::min();  // See AnswerGate, which writes it.
+  MonotonicTime failover_end_time = MonotonicTime::min();
   FencingClock fencing_clock;
   Statistics statistics;
   RequesterObserver* observer = &default_requester_observer;
@@ -38,6 +39,8 @@ struct NodeContext {
   std::uint32_t get_background_slice_size() const { return (slice_size + 3) / 4; }
   bool is_lease_valid() const { return now < lease_expiry; }
   bool is_view_lease_valid() const { return now < view_lease_expiry; }
+  // During a takeover or a handover, and until the backlog of its stall has had time to drain.
+  bool is_failing_over() const { return now < failover_end_time; }
 
   // A master ID names one period in which a member serves as master: its node, and the epoch of its
   // join or promotion. It ends with the member's departure or demotion. `node` must be serving.

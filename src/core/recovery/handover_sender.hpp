@@ -42,6 +42,7 @@ class HandoverSender {
 
   // Whether this node is retiring and masters nothing, and the directory nodes know that.
   bool is_retired() const { return phase_ == Phase::retired; }
+  bool is_scanning_all() const { return phase_ == Phase::scanning_all; }
   // Rises with each slice of a scan that is not a retry, and with each transfer.
   std::uint64_t get_progress() const { return progress_; }
 

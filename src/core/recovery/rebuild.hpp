@@ -50,6 +50,11 @@ class Rebuild {
   // Whether the end of this master would freeze its shards until a fence agent succeeds. See
   // RetainedLockReplicator.
   bool awaits_bounds() const;
+  // Whether resources of a master that has ended or has lost shards are on their way to others.
+  bool is_moving_resources() const {
+    return (!is_complete() && former_masters_ != 0) || context_.view.retiring_nodes != 0 ||
+           handover_sender_.is_scanning_all();
+  }
   // Rises while this node has background work.
   std::uint64_t get_background_slice_count() const { return background_slice_count_; }
 

@@ -14,7 +14,7 @@ interlock_add_component(
 interlock_add_test(request_monitor SOURCES request_monitor_test.cpp LIBRARIES interlock_requester)
 interlock_add_test(lock_name_index SOURCES lock_name_index_test.cpp LIBRARIES interlock_requester)
 interlock_add_test(flow_control
-  SOURCES release_delay_test.cpp request_window_test.cpp
+  SOURCES release_delay_test.cpp release_window_test.cpp request_window_test.cpp
   LIBRARIES interlock_requester)
 interlock_add_test(admission SHARDS 4 SOURCES admission_test.cpp thrashing_test.cpp
                    LIBRARIES interlock_simulator)

@@ -227,7 +227,10 @@ void AnswerHandler::end_value_wait(LockId id, const ValueField& value) {
   }
 }
 
-void AnswerHandler::handle_released(MemberId /*sender*/, const ReleasedMessage& message) {
+void AnswerHandler::handle_released(MemberId sender, const ReleasedMessage& message) {
+  if (message.lock == LockId::none) {
+    return link_.get_release_window().record_answer(get_node(sender));
+  }
   const LockIndex lock = table_.find_record(message.lock);
   if (lock != 0 && table_[lock].owner == LockOwner::none) {
     link_.clear_binding(lock);

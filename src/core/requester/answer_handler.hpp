@@ -45,6 +45,17 @@ class AnswerHandler {
   }
   // Masters have recorded every lock above NL, so no further value can be restored.
   void finish_restoration();
+  // The same for single names: ends the waits for a value on which is_restored(name).
+  void end_value_waits(auto&& is_restored) {
+    for (auto waiter = value_waiters_.begin(); waiter != value_waiters_.end();) {
+      if (is_restored(HashedName(waiter->first))) {
+        end_value_wait(waiter->second, std::nullopt);
+        waiter = value_waiters_.erase(waiter);
+      } else {
+        ++waiter;
+      }
+    }
+  }
   // An evicted node can grant a later request until its lease expires. So a provisional position
   // counts for deadlock detection at once, but its `queued` event waits for this call.
   void handle_expired_departures();

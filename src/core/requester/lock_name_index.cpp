@@ -14,11 +14,15 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
 
 }  // namespace
 
-[[gnu::noinline]] void LockNameIndex::index_oldest_locks(std::size_t count) {
-  for (std::size_t position = 0; position < count;) {
+[[gnu::noinline]] void LockNameIndex::index_oldest_locks(std::uint32_t count) {
+  const auto get_slot = [this](std::uint32_t position) -> PoolIndex& {
+    return recent_locks_[(last_generation_ + 1 - recent_count_ + position) % kMaxRecentCount];
+  };
+  for (std::uint32_t position = 0; position < count;) {
     boost::container::static_vector<std::pair<PoolIndex, std::uint64_t>, kInsertionBatchSize> batch;
     for (; position < count && batch.size() < batch.capacity(); ++position) {
-      if (const PoolIndex lock = recent_locks_[position]) {
+      if (const PoolIndex lock = std::exchange(get_slot(position), 0)) {
+        locks_.prefetch_record(get_slot(position + kInsertionBatchSize));
         batch.emplace_back(lock, HashedName(locks_[lock].name.get_view()).hash);
         first_locks_.prefetch_slot(batch.back().second);
       }
@@ -27,7 +31,7 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
       insert_lock(lock, name_hash);
     }
   }
-  recent_locks_.erase(recent_locks_.begin(), recent_locks_.begin() + count);
+  recent_count_ -= count;
 }
 
 void LockNameIndex::insert_lock(PoolIndex lock, std::uint64_t name_hash) {

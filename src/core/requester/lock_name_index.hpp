@@ -9,37 +9,45 @@
 namespace interlock {
 
 // Most locks end within milliseconds, and indexing one costs a cache miss. So a lock waits in a
-// queue until kMaxRecentCount later ones exist, or until a search.
+// ring until about kMaxRecentCount later ones exist, or until index_recent_locks(). The ring
+// outlasts a backlog, which would otherwise raise the cost of each request. See
+// journal/failover-overload.md.
 //
 // Invariant: each lock is in exactly one of recent_locks_, first_locks_ and duplicates_.
 //
-// A search takes time in proportion to its results, and any other call O(1). Not thread-safe.
+// A search takes time in proportion to its results, and any other call amortized O(1).
+// Not thread-safe.
 class LockNameIndex {
  public:
+  static constexpr std::uint32_t kMaxRecentCount = 32768;
+
   explicit LockNameIndex(Pool<LockRecord>& locks) : locks_(locks) {}
 
   // Needs a lock that has its name, and the generation after that of the previous one.
   void add_lock(LockIndex lock) {
-    if (recent_locks_.size() == kMaxRecentCount) [[unlikely]] {
-      index_oldest_locks(kMaxRecentCount / 4);
+    if (recent_count_ == kMaxRecentCount) [[unlikely]] {
+      index_oldest_locks(kOverflowBatchSize);
     }
-    recent_locks_.push_back(lock);
+    ++recent_count_;
     last_generation_ = locks_[lock].generation;
+    recent_locks_[last_generation_ % kMaxRecentCount] = lock;
   }
   void remove_lock(LockIndex lock) {
-    const std::size_t age = (last_generation_ - locks_[lock].generation) & kMaxGeneration;
-    if (age < recent_locks_.size() && recent_locks_.rbegin()[age] == lock) [[likely]] {
-      recent_locks_.rbegin()[age] = 0;
+    PoolIndex& slot = recent_locks_[locks_[lock].generation % kMaxRecentCount];
+    if (slot == lock) [[likely]] {
+      slot = 0;
     } else {
       erase_lock(lock);
     }
   }
+  void index_recent_locks() { index_oldest_locks(recent_count_); }
 
-  // Calls visit(lock) for each lock whose name has `name_hash`, and rarely for another. `visit`
-  // must not create or destroy a lock. Stops after about `max_count`, and then returns false.
+  // Calls visit(lock) for each lock whose name has `name_hash` and that is older than the latest
+  // index_recent_locks(), and possibly for others. `visit` must not create or destroy a lock.
+  // Stops after about `max_count`, and then returns false.
   template <typename Visitor>
-  bool visit_locks(std::uint64_t name_hash, Visitor&& visit, std::size_t max_count = SIZE_MAX) {
-    index_oldest_locks(recent_locks_.size());
+  bool visit_indexed_locks(std::uint64_t name_hash, Visitor&& visit,
+                           std::size_t max_count = SIZE_MAX) const {
     if (const PoolIndex lock = first_locks_.find_first(name_hash)) {
       visit(lock);
     }
@@ -52,7 +60,7 @@ class LockNameIndex {
     return duplicate == 0;
   }
 
-  // The two dependent cache misses of visit_locks().
+  // The two dependent cache misses of visit_indexed_locks().
   void prefetch_slot(std::uint64_t name_hash) const { first_locks_.prefetch_slot(name_hash); }
   void prefetch_lock(std::uint64_t name_hash) const {
     locks_.prefetch_record(first_locks_.find_first(name_hash));
@@ -67,14 +75,17 @@ class LockNameIndex {
     ListLinks links;
   };
 
-  static constexpr std::size_t kMaxRecentCount = 2048;
+  static constexpr std::uint32_t kOverflowBatchSize = 256;
+  static_assert((kMaxGeneration + std::uint64_t{1}) % kMaxRecentCount == 0);
 
-  void index_oldest_locks(std::size_t count);
+  void index_oldest_locks(std::uint32_t count);
   void insert_lock(PoolIndex lock, std::uint64_t name_hash);
   void erase_lock(PoolIndex lock);
 
   Pool<LockRecord>& locks_;
-  std::vector<PoolIndex> recent_locks_;  // In the order of generations. 0 for one that has ended.
+  // By generation. 0 for a lock that has ended or is indexed.
+  std::vector<PoolIndex> recent_locks_ = std::vector<PoolIndex>(kMaxRecentCount);
+  std::uint32_t recent_count_ = 0;  // Only this many of the latest generations may be in the ring.
   std::uint32_t last_generation_ = 0;
   SegmentedIndex first_locks_;  // At most one for each name hash.
   Pool<Duplicate> duplicates_;

@@ -186,10 +186,10 @@ class LockTable {
   template <typename Visitor>
   bool visit_named_locks(std::uint64_t name_hash, Visitor&& visit,
                          std::size_t max_count = SIZE_MAX) {
-    return name_index_.visit_locks(name_hash, visit, max_count);
+    name_index_.index_recent_locks();
+    return name_index_.visit_indexed_locks(name_hash, visit, max_count);
   }
-  void prefetch_name(std::uint64_t name_hash) const { name_index_.prefetch_slot(name_hash); }
-  void prefetch_named_locks(std::uint64_t name_hash) const { name_index_.prefetch_lock(name_hash); }
+  LockNameIndex& get_name_index() { return name_index_; }
 
   const Pool<LockRecord>& get_locks() const { return locks_; }
   // Whether a lock that is_owned() holds CW or a higher mode. Reads only the transactions, and the

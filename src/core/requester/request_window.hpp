@@ -17,6 +17,7 @@ class RequestWindow {
  public:
   // New transactions are refused once the backlog is this old.
   static constexpr Duration kMaxBacklogAge = std::chrono::milliseconds(200);
+  static constexpr Duration kMaxFailoverBacklogAge = std::chrono::seconds(2);
 
   // A window has `size` requests for each kRoundTripUnit of that round trip, up to kMaxScale times.
   static constexpr Duration kRoundTripUnit = std::chrono::microseconds(500);
@@ -66,7 +67,7 @@ class RequestWindow {
     return has_backlog(node) &&
            destination.last_answer_time -
                    std::max(destination.backlog.front().time, destination.responsive_since) >
-               kMaxBacklogAge;
+               (context_.is_failing_over() ? kMaxFailoverBacklogAge : kMaxBacklogAge);
   }
 
   // `name_hash` and `number` identify the request in the UnsentRequestIndex.

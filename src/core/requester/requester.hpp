@@ -146,7 +146,8 @@ class Requester {
   AnswerHandler answer_handler_{context_,  table_,     grants_,    link_,
                                 notifier_, completer_, admissions_};
   Restorer restorer_{context_, table_, acknowledgements_, link_, notifier_, completer_};
-  TransactionOperations transactions_{context_, quotas_, table_, acknowledgements_, completer_};
+  TransactionOperations transactions_{context_,          quotas_,    table_,
+                                      acknowledgements_, completer_, link_.get_release_window()};
   UpgradePredictor upgrade_predictor_;
 };
 

@@ -132,7 +132,7 @@ void TransactionOperations::run_slice() {
     std::ranges::copy(std::exchange(suspended_transactions_, {}),
                       std::back_inserter(ending_transactions_));
   }
-  if (!ending_transactions_.empty()) {
+  if (can_continue_ends()) {
     continue_end(ending_transactions_.front());
     ending_transactions_.pop_front();
   }

@@ -9,12 +9,14 @@ namespace interlock {
 class TransactionOperations {
  public:
   TransactionOperations(NodeContext& context, LockspaceQuotas& quotas, LockTable& table,
-                        Acknowledgements& acknowledgements, RequestCompleter& completer)
+                        Acknowledgements& acknowledgements, RequestCompleter& completer,
+                        const ReleaseWindow& release_window)
       : context_(context),
         quotas_(quotas),
         table_(table),
         acknowledgements_(acknowledgements),
-        completer_(completer) {}
+        completer_(completer),
+        release_window_(release_window) {}
 
   Result<StartedTransaction> begin_transaction(const TransactionRequest& request);
   TransactionHandle add_transaction(std::uint64_t sequence) {
@@ -36,8 +38,8 @@ class TransactionOperations {
 
   // A large transaction cancels, detaches and releases in slices.
   bool has_background_work() const {
-    return !ending_transactions_.empty() || !preparing_transactions_.empty() ||
-           cancellation_cursor_ || needs_cancellation_scan_ || can_resume_ends();
+    return can_continue_ends() || !preparing_transactions_.empty() || cancellation_cursor_ ||
+           needs_cancellation_scan_ || can_resume_ends();
   }
   void run_slice();
   void set_reduced_lockspaces(LockspaceMask lockspaces) { reduced_lockspaces_ = lockspaces; }
@@ -58,6 +60,9 @@ class TransactionOperations {
     return completer_.get_publisher().get_keeper_link().has_backlog();
   }
   bool can_resume_ends() const { return !suspended_transactions_.empty() && !has_keeper_backlog(); }
+  bool can_continue_ends() const {
+    return !ending_transactions_.empty() && !release_window_.is_full();
+  }
   void continue_end(EndingTransaction ending);
   static PoolIndex get_next_lock(const TransactionRecord& transaction) {
     return transaction.active_locks.is_empty() ? transaction.granted_locks.get_front()
@@ -72,6 +77,7 @@ class TransactionOperations {
   TransactionTable& transactions_ = table_.get_transactions();
   Acknowledgements& acknowledgements_;
   RequestCompleter& completer_;
+  const ReleaseWindow& release_window_;
   std::deque<EndingTransaction> ending_transactions_;
   std::vector<EndingTransaction> suspended_transactions_;  // Until the keeper has caught up.
   std::deque<TransactionHandle> preparing_transactions_;

@@ -129,6 +129,15 @@ TEST_F(ShardChangeTest, ResumedNodeAnswersForRequestedNameBeforeItReports) {
             get_node_bit(kFailingNode));
 }
 
+TEST_F(ShardChangeTest, DemotedNodeGetsGrantBesideItsLockWithoutValueBeforeItReports) {
+  cache_locks(kFailingNode);
+  acquire_lock(kFailingNode, name_, Mode::PR);
+  demote_node();
+  EXPECT_EQ(get_prompt_outcome(kFailingNode, name_, Mode::PR), StatusCode::ok);
+  EXPECT_EQ(cluster_.get_engine(0).get_rebuild_progress().awaited_nodes,
+            get_node_bit(kFailingNode));
+}
+
 TEST_F(ShardChangeTest, AnswersQueryDuringRestoration) {
   cache_locks(1);
   acquire_lock(1, name_, Mode::PR);
