@@ -9,7 +9,13 @@ namespace interlock {
 namespace {
 
 // Prefixes are ordered as their keys are, unless they are equal.
-std::uint64_t get_key_prefix(std::string_view key) {
+std::uint64_t get_key_prefix(std::string_view key, std::string_view stem) {
+  if (!stem.empty()) {
+    if (!key.starts_with(stem)) {
+      return key < stem ? 0 : UINT64_MAX;
+    }
+    key.remove_prefix(stem.size());
+  }
   std::array<char, sizeof(std::uint64_t)> bytes{};
   if (key.size() >= bytes.size()) [[likely]] {
     std::memcpy(bytes.data(), key.data(), bytes.size());
@@ -36,13 +42,18 @@ void IntervalForest::Node::erase_slot(std::size_t index) {
   --slot_count;
 }
 
-IntervalForest::Query IntervalForest::make_query(RangeView range, std::uint64_t rank_limit) {
-  return {range, get_key_prefix(range.get_begin()),
-          range.has_open_end() ? UINT64_MAX : get_key_prefix(range.get_end()), rank_limit};
+IntervalForest::Query IntervalForest::make_query(Tree tree, RangeView range,
+                                                 std::uint64_t rank_limit) const {
+  const PoolIndex index = tree != 0 ? nodes_[tree].stem : 0;
+  const std::string_view stem =
+      index != 0 ? std::string_view(stems_[index].bytes.data(), stems_[index].size) : "";
+  return {range, get_key_prefix(range.get_begin(), stem),
+          range.has_open_end() ? UINT64_MAX : get_key_prefix(range.get_end(), stem), rank_limit};
 }
 
-IntervalForest::Slot IntervalForest::make_leaf_slot(PoolIndex record, std::uint64_t rank) const {
-  const Query query = make_query(ranges_.get_range(record), 0);
+IntervalForest::Slot IntervalForest::make_leaf_slot(Tree tree, PoolIndex record,
+                                                    std::uint64_t rank) const {
+  const Query query = make_query(tree, ranges_.get_range(record), 0);
   return {query.begin_prefix, query.end_prefix, rank, record, record, 0};
 }
 
@@ -108,7 +119,7 @@ IntervalForest::Slot IntervalForest::summarize_node(PoolIndex index) const {
 }
 
 void IntervalForest::insert_record(Tree& tree, PoolIndex record, std::uint64_t rank) {
-  const Slot leaf_slot = make_leaf_slot(record, rank);
+  const Slot leaf_slot = make_leaf_slot(tree, record, rank);
   if (tree == 0) {
     tree = nodes_.allocate();
     nodes_[tree].insert_slot(0, leaf_slot);
@@ -116,6 +127,53 @@ void IntervalForest::insert_record(Tree& tree, PoolIndex record, std::uint64_t r
     const PoolIndex previous_root = std::exchange(tree, nodes_.allocate());
     nodes_[tree].insert_slot(0, summarize_node(previous_root));
     nodes_[tree].insert_slot(1, summarize_node(sibling));
+    nodes_[tree].stem = nodes_[previous_root].stem;
+    choose_stem(tree);
+  }
+}
+
+// Any stem is correct. A higher tree keeps its own, since a change visits every record.
+void IntervalForest::choose_stem(Tree tree) {
+  constexpr int kMaxHeight = 3;
+  // The keys of later records may differ earlier, as ascending numbers do.
+  constexpr std::size_t kSlackSize = 3;
+  int height = 0;
+  for (PoolIndex index = tree; index != 0; index = nodes_[index].slots.front().child) {
+    ++height;
+  }
+  if (height > kMaxHeight) {
+    return;
+  }
+  std::string_view stem;
+  std::size_t max_key_size = 0;
+  find_record(tree, {}, UINT64_MAX, [&](PoolIndex record) {
+    if (const std::string_view key = ranges_.get_range(record).get_begin(); !key.empty()) {
+      stem = max_key_size == 0
+                 ? key
+                 : std::string_view(stem.begin(), std::ranges::mismatch(stem, key).in1);
+      max_key_size = std::max(max_key_size, key.size());
+    }
+    return false;
+  });
+  const std::size_t size =
+      std::min(stem.size() - std::min(stem.size(), kSlackSize),
+               max_key_size - std::min(max_key_size, sizeof(Slot::begin_prefix)));
+  PoolIndex& index = nodes_[tree].stem;
+  if (size == 0 && index == 0) {
+    return;
+  }
+  index = index != 0 ? index : stems_.allocate();
+  stems_[index].size = stem.copy(stems_[index].bytes.data(), size);
+  update_prefixes(tree, tree);
+}
+
+void IntervalForest::update_prefixes(Tree tree, PoolIndex index) {
+  for (Slot& slot : std::span(nodes_[index].slots.data(), nodes_[index].slot_count)) {
+    if (slot.child != 0) {
+      update_prefixes(tree, slot.child);
+    }
+    slot = slot.child != 0 ? summarize_node(slot.child)
+                           : make_leaf_slot(tree, slot.begin_record, slot.rank);
   }
 }
 
@@ -153,10 +211,15 @@ PoolIndex IntervalForest::insert_below(PoolIndex index, const Slot& leaf_slot) {
 }
 
 void IntervalForest::erase_record(Tree& tree, PoolIndex record) {
-  erase_below(tree, make_leaf_slot(record, 0));
+  erase_below(tree, make_leaf_slot(tree, record, 0));
   while (tree != 0 && (nodes_[tree].slot_count == 0 ||
                        (nodes_[tree].slot_count == 1 && nodes_[tree].slots.front().child != 0))) {
     const PoolIndex child = nodes_[tree].slot_count != 0 ? nodes_[tree].slots.front().child : 0;
+    if (child != 0) {
+      nodes_[child].stem = nodes_[tree].stem;
+    } else if (nodes_[tree].stem != 0) {
+      stems_.free(nodes_[tree].stem);
+    }
     nodes_.free(std::exchange(tree, child));
   }
 }

@@ -15,9 +15,9 @@ namespace interlock {
 // Invariant: a slot of an inner node has the first beginning, the last end and the lowest rank of
 // its subtree. No node is empty, and all leaves have one depth.
 //
-// A slot has the first 8 bytes of its keys, so only equal prefixes cost a look-up in the store. A
-// change takes O(log n), and a search that much for each overlapping record that it examines. Not
-// thread-safe.
+// A slot has 8 bytes of its keys, so only equal prefixes cost a look-up in the store. They follow
+// the tree's *stem*, with which all its keys began when it was small. A change takes O(log n), and
+// a search that much for each overlapping record that it examines. Not thread-safe.
 class IntervalForest {
  public:
   using Tree = PoolIndex;  // The root. 0 is an empty tree.
@@ -32,12 +32,18 @@ class IntervalForest {
   template <typename Predicate>
   PoolIndex find_record(Tree tree, RangeView range, std::uint64_t rank_limit,
                         Predicate&& matches) const {
-    return tree != 0 ? find_in_node(tree, make_query(range, rank_limit), matches) : 0;
+    return tree != 0 ? find_in_node(tree, make_query(tree, range, rank_limit), matches) : 0;
   }
 
   // Every Tree must be discarded.
-  void clear() { nodes_.clear(); }
-  void trim_memory(TrimBudget& budget) { nodes_.trim_memory(budget); }
+  void clear() {
+    nodes_.clear();
+    stems_.clear();
+  }
+  void trim_memory(TrimBudget& budget) {
+    nodes_.trim_memory(budget);
+    stems_.trim_memory(budget);
+  }
   std::uint32_t get_node_count() const { return nodes_.get_size(); }
 
  private:
@@ -59,7 +65,13 @@ class IntervalForest {
     void erase_slot(std::size_t index);
 
     std::uint32_t slot_count = 0;
+    PoolIndex stem = 0;  // Only of a root. 0 for the empty one.
     std::array<Slot, kMaxSlotCount> slots;
+  };
+
+  struct Stem {
+    std::uint8_t size = 0;
+    std::array<char, kMaxKeySize> bytes{};
   };
 
   struct Query {
@@ -69,8 +81,8 @@ class IntervalForest {
     std::uint64_t rank_limit = 0;
   };
 
-  static Query make_query(RangeView range, std::uint64_t rank_limit);
-  Slot make_leaf_slot(PoolIndex record, std::uint64_t rank) const;
+  Query make_query(Tree tree, RangeView range, std::uint64_t rank_limit) const;
+  Slot make_leaf_slot(Tree tree, PoolIndex record, std::uint64_t rank) const;
   const Node& load_node(PoolIndex index) const;
 
   template <typename Predicate>
@@ -108,9 +120,12 @@ class IntervalForest {
   // Returns the rank that the record had.
   std::uint64_t erase_below(PoolIndex index, const Slot& leaf_slot);
   void try_merge_children(Node& node, std::size_t first_index);
+  void choose_stem(Tree tree);
+  void update_prefixes(Tree tree, PoolIndex index);
 
   const RangeStore& ranges_;
   Pool<Node> nodes_;
+  Pool<Stem> stems_;
 };
 
 }  // namespace interlock

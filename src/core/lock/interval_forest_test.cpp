@@ -42,20 +42,23 @@ TEST_P(IntervalForestTest, FindsWhatAScanFinds) {
   std::map<PoolIndex, RankedRange> model;
   constexpr int kStepCount = 12000;
   for (int step = 0; step < kStepCount || !model.empty(); ++step) {
+    // Later keys also lie on both sides of the tree's stem.
+    const auto draw_range = [&] {
+      return draw_key_range(random, step > 3000 && random() % 4 == 0 ? GetParam() / 2 : GetParam());
+    };
     const PoolIndex record = step < kStepCount ? 1 + random() % 1500 : model.begin()->first;
     if (model.erase(record) != 0) {
       forest.erase_record(tree, record);
       ranges.set_range(record, {});
     } else if (step < kStepCount / 2 || random() % 8 == 0) {
-      const RankedRange& added =
-          model[record] = {draw_key_range(random, GetParam()), 1 + random() % 1000};
+      const RankedRange& added = model[record] = {draw_range(), 1 + random() % 1000};
       ranges.set_range(record, encode_range(added.range)->get_view());
       forest.insert_record(tree, record, added.rank);
     }
     if (step % 8 != 0) {
       continue;
     }
-    const KeyRange query = draw_key_range(random, GetParam());
+    const KeyRange query = draw_range();
     const std::uint64_t rank_limit = random() % 2 == 0 ? UINT64_MAX : random() % 100;
     std::set<PoolIndex> expected_records;
     for (const auto& [other, entry] : model) {
