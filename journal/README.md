@@ -51,6 +51,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | Entry | Status |
 |---|---|
 | [Admission](admission.md) | In force |
+| [Range locks](range-locks.md) | In force |
 | [Lockspaces](lockspaces.md) | In force |
 | [A lockspace's fair share](lockspace-fair-share.md) | In force |
 | [Where admission loses, and why](admission-losses.md) | Record |

@@ -61,7 +61,7 @@ void add_load_options(CLI::App& command, bench::Options& options) {
       ->type_name("RATE@SECONDS");
   add_number(command, "--sessions", options.session_count, 1, 4e6,
              "Sessions in the cluster (40000; national: 80000; rows: 128 per node; hot-row: 64; "
-             "durable-booking: 640)");
+             "journeys: 1024 per node; durable-booking: 640)");
   command
       .add_option("--session-model", options.session_model,
                   fmt::format("How each node runs its sessions: {} (queue)",

@@ -1,0 +1,33 @@
+# Range locks
+
+## Problem
+
+A booking of one seat between two stations took one lock for each leg, 4.3 on average. An index scan could not lock a gap at all.
+
+## The design
+
+**A range is a field beside the name, and a plain lock is the whole range.** The grant rule is the same, among the locks that overlap. That leaves one special case in each role:
+
+| Role | Its special case |
+|---|---|
+| Master | A resource with a range lock answers the rule's questions from interval trees. They hang on the record that only a contended resource has, so an uncontended plain lock never meets them. |
+| Requester | A range takes no grant without a message. |
+| Witness | A bound applies only to overlapping requests. |
+| Wait-for graph | Each distinct requested range becomes a plain resource. |
+
+The [manual](../docs/internals/range-locks.md) has the details.
+
+## Alternatives
+
+- **The range in the name.** Every string of 1 to 255 bytes is already a name, and the directory would have to strip the range before each hash.
+- **Splitting a resource into disjoint segments,** each with a plain queue. A request would then hold some segments while it waits for others, and one wide request would cost O(n).
+- **Merging a transaction's ranges,** as POSIX locks do. A lock would lose its identity, on which conversions, savepoints, notices and orphans depend.
+- **A value block for each range.** Overlapping writers would have no common value. One for the resource would be written by disjoint holders at once, so a range has none.
+- **Delegations of ranges.** They rarely repeat exactly, and each recall would need the tree.
+
+## What the tests found
+
+- The resolver could see a false cycle through a waiter and a later, overlapping conversion. The master now reports the conversions that a range waiter is behind.
+- Two of the first 20,000 range seeds found a bug of 0.4.0 that needs no range: a stall withdrew the request for an orphan's guard, whose late grant had ended the holder's lock.
+- With keys such as `customer/000000123456`, every comparison missed the 8 bytes in a tree's slot, and a request among a million cost 6 times a plain one.
+  A tree now skips the prefix that its first keys share.
