@@ -38,6 +38,9 @@ The master's part is about 25 lines: the unconditional grant and the hint. Takeo
 With a stamp alone, a contended move takes six hops: request, notice, release, grant, fetch, page. Letting the master forward the fetch takes five. Naming the waiter in advance, so that the
 holder sends the page beside its release, takes four, the same as the lock alone. `PageTransferTest` counts them, and fails without the hint.
 
+[Direct grants](../docs/internals/direct-grants.md) came later, and carry the value. That makes it three. Along a queue, though, the master's hint arrived after the
+attachment: three moves took five hops. The holder now sends the page to its successor, and they take three.
+
 ## Measurements
 
 `page_benchmark 0 100`, a release build, three nodes in one process on 3 CPUs of a busy 32-core host. Four threads spin there, so the tails show the host.
@@ -50,6 +53,15 @@ Ranges of the medians of six runs, in µs, from a request until the grant:
 
 "One query" is `locate`, from three of the runs: one round trip and one pass through the session. An 8 KiB page adds about 15 µs to the lock's own handoff. Against two of the fastest
 queries plus 50 µs, it meets the target on loopback (96), and lies on both sides of it at 100 µs (294). Its p99 was 173 to 326 µs and 447 to 708 µs.
+
+With direct grants, six runs at a load average of 82:
+
+| Added round trip | One query | Lock alone | With 8 KiB | With 64 KiB | 8 KiB through the disk |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 29–119 | 39–92 | 60–107 | 146–217 | 4,198–6,395 |
+| 100 | 120–172 | 207–246 | 236–263 | 306–407 | 3,554–7,690 |
+
+The median at 100 µs now meets the target (290) in each run. Its p99, 341 to 1,040 µs, does not, and neither does that of the lock alone. No quiet host was measured.
 
 ## Checks
 
