@@ -198,7 +198,8 @@ void EngineLoop::wait_for_input() {
   }
   const MonotonicTime spin_deadline = std::max(
       session_spin_deadline_, idle_start_time_ + spin_policy_.get_spin_time(WaitKind::idle));
-  if (now < spin_deadline && !is_host_busy) {
+  // A network needs no thread to wake up, so neither may its emulation.
+  if ((now < spin_deadline || driver_.has_delayed_messages()) && !is_host_busy) {
     if (++spin_step_count_ % kStepsPerYield == 0) {
       sched_yield();
     }

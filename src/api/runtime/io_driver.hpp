@@ -49,6 +49,7 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   MonotonicTime get_next_deadline() const { return transport_->get_next_deadline(); }
   bool is_network_slow() const { return transport_->is_network_slow(); }
   void set_blocked_nodes(NodeMask nodes) { transport_->set_blocked_nodes(nodes); }
+  bool has_delayed_messages() const { return transport_->has_delayed_messages(); }
   void set_send_delay(Duration delay) { transport_->set_send_delay(delay); }
 
   // With voters, a member first proves that it uses the cluster's storage.

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxChainCount = 1024;
 // From this index of a chain on, a successor's name can wait for another message to its receiver.
 constexpr std::size_t kFirstHeldIndex = 16;
+// A witness answers within about this many handoffs.
+constexpr std::size_t kWitnessedIndexEnd = 6;
 
 // Returns the strongest mode that a lock can have kept after a direct grant of `granted_mode`.
 Mode get_remaining_mode(Mode held_mode, Mode granted_mode) {
@@ -97,7 +99,25 @@ PoolIndex Master::find_sole_blocker(const Resource& resource, Mode requested_mod
   if (const PlannedGrant& first = chain.grants.front(); first.predecessor == 0) {
     name_successor(find_sole_blocker(resource, get_request(first.lock).mode), chain, 0);
   }
-  // A chain of conversions takes no waiter, since each further conversion would recall it.
+  extend_chain(resource, chain);
+  witness_own_grants(chain);
+}
+
+// A failure of this node then retains a lock that it may not have had. So a lone waiter, whose wait
+// may be long, still asks the witness at its grant.
+void Master::witness_own_grants(GrantChain& chain) {
+  for (std::size_t index = 1; index < std::min(chain.grants.size(), kWitnessedIndexEnd); ++index) {
+    PlannedGrant& grant = chain.grants[index];
+    if (!grant.is_witnessed && queues_.get_lock(grant.lock).owner == context_.self &&
+        get_request(grant.lock).mode == Mode::EX) {
+      grant.is_witnessed = true;
+      witness_link_.report_planned_grant(grant.lock);
+    }
+  }
+}
+
+// A chain of conversions takes no waiter, since each further conversion would recall it.
+void Master::extend_chain(const Resource& resource, GrantChain& chain) {
   while (chain.grants.size() < GrantChain::kMaxSize) {
     const PoolIndex last = chain.grants.back().lock;
     const PoolIndex next = queues_.find_next_queued(resource.queues, last);
@@ -165,7 +185,7 @@ void Master::erase_chain(PoolIndex resource) {
   if (!grant.is_sent) {
     INTERLOCK_CHECK(grant.predecessor == 0, "lock={} is granted beside predecessor={}", lock,
                     grant.predecessor);
-    send_grant(lock, request, extend_grant(resource, lock, request), blocked_modes, grant.token);
+    send_grant(lock, request, extend_grant(resource, lock, request), blocked_modes, grant);
     return true;
   }
   // The owner needs this only if it ignores the direct grant, or for the notices. The name of its
@@ -269,7 +289,10 @@ bool Master::conflicts_with_chain(PoolIndex lock, ModeRequest request) const {
     resources_[resource].has_recalled_chain = true;
     chain.recall_token = context_.fencing_clock.get_last_token();
     PoolIndex previous_lock = 0;
-    for (const PlannedGrant& grant : chain.grants) {
+    for (PlannedGrant& grant : chain.grants) {
+      if (std::exchange(grant.is_witnessed, false)) {
+        witness_link_.report_change(grant.lock);
+      }
       for (const PoolIndex lock : {grant.predecessor, grant.lock}) {
         if (grant.predecessor != 0 && lock != std::exchange(previous_lock, lock)) {
           const MasterLock& record = queues_.get_lock(lock);

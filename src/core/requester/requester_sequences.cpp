@@ -31,7 +31,8 @@ bool Requester::try_reserve_lock(PoolIndex lock) {
   record.has_tried_reservation = true;
   const Mode mode = record.request.mode;
   if (grants_[lock].kind == GrantKind::none && !context_.is_demoted() &&
-      routes_.needs_round_trip(name) && !unsent_requests_.may_conflict(name.hash, mode) &&
+      table_.get_range(lock).is_whole() && routes_.needs_round_trip(name) &&
+      !unsent_requests_.may_conflict(name.hash, mode) &&
       (record.request.has_flag(kPersistent) || grants_.find_usable_delegation(name, mode) == 0)) {
     grants_.add_claimed_reservation(lock, mode);
     link_.send_acquire(lock, node);

@@ -42,6 +42,7 @@ class Transport {
   void set_blocked_nodes(NodeMask nodes);
   // For benchmarks: send_messages() holds its bytes for `delay`, which must not decrease.
   void set_send_delay(Duration delay) { send_delay_ = delay; }
+  bool has_delayed_messages() const { return delay_deadline_ != kNever; }
   void send_delayed_messages(MonotonicTime now);
   // Returns the bytes that the peers have not acknowledged.
   std::size_t get_retained_size() const;
