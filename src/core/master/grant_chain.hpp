@@ -14,6 +14,7 @@ struct PlannedGrant {
   // The lock that may send this grant directly. While it is 0, only the master can make the grant.
   PoolIndex predecessor = 0;
   bool is_sent = false;       // The predecessor has sent it, and the master is about to record it.
+  bool has_notice = false;    // Its owner knows that it will block the next request.
   bool is_witnessed = false;  // It is this node's, and the witness has it as an upper bound.
 };
 

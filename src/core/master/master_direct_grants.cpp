@@ -100,7 +100,26 @@ PoolIndex Master::find_sole_blocker(const Resource& resource, Mode requested_mod
     name_successor(find_sole_blocker(resource, get_request(first.lock).mode), chain, 0);
   }
   extend_chain(resource, chain);
+  send_advance_notices(resource, chain);
   witness_own_grants(chain);
+}
+
+// A grant comes with its notices, or load control would let a blocking transaction wait. The name
+// of a successor is such a notice, so this serves the locks without one.
+void Master::send_advance_notices(const Resource& resource, GrantChain& chain) {
+  for (PlannedGrant& grant : chain.grants) {
+    const PoolIndex next = grant.predecessor != 0 && !grant.has_notice
+                               ? queues_.find_next_queued(resource.queues, grant.lock)
+                               : 0;
+    if (next != 0) {
+      grant.has_notice = true;
+      const MasterLock& record = queues_.get_lock(grant.lock);
+      const ModeRequest request = get_request(grant.lock);
+      witness_link_.get_gate().send(
+          record.owner, SuccessorMessage{record.id, request.mode, request.attempt, std::nullopt,
+                                         get_mode_bit(get_request(next).mode)});
+    }
+  }
 }
 
 // A failure of this node then retains a lock that it may not have had. So a lone waiter, whose wait
@@ -135,6 +154,9 @@ void Master::name_successor(PoolIndex predecessor, GrantChain& chain, std::size_
     return;
   }
   grant.predecessor = predecessor;
+  if (index != 0) {
+    chain.grants[index - 1].has_notice = true;
+  }
   const MasterLock& successor = queues_.get_lock(grant.lock);
   const ModeRequest request = get_request(grant.lock);
   const MasterLock& record = queues_.get_lock(predecessor);
@@ -143,7 +165,8 @@ void Master::name_successor(PoolIndex predecessor, GrantChain& chain, std::size_
       .mode = index == 0 ? record.held_mode.value_or(Mode::NL) : Mode::EX,
       .attempt = index == 0 ? std::nullopt : std::optional(get_request(predecessor).attempt),
       .successor = Successor{successor.owner, successor.id, request.attempt, request.mode,
-                             grant.token, chain.takes_writes}};
+                             grant.token, chain.takes_writes},
+      .blocked_modes = index == 0 ? ModeMask() : get_mode_bit(request.mode)};
   witness_link_.get_gate().send(record.owner, message, /*is_held=*/index >= kFirstHeldIndex);
 }
 
@@ -163,11 +186,18 @@ void Master::erase_chain(PoolIndex resource) {
       other.predecessor = 0;
     }
   }
-  if (grant != grants.end()) {
-    if (grant->predecessor != 0) {
-      const MasterLock& predecessor = queues_.get_lock(grant->predecessor);
-      witness_link_.get_gate().send(predecessor.owner, SuccessorMessage{predecessor.id});
-    }
+  const bool is_planned = grant != grants.end();
+  PoolIndex notified_lock = is_planned ? grant->predecessor : 0;
+  if (grant != grants.begin() && grant[-1].has_notice &&
+      queues_.find_next_queued(resources_[record.resource].queues, grant[-1].lock) == lock) {
+    grant[-1].has_notice = false;
+    notified_lock = grant[-1].lock;
+  }
+  if (notified_lock != 0) {
+    const MasterLock& notified = queues_.get_lock(notified_lock);
+    witness_link_.get_gate().send(notified.owner, SuccessorMessage{notified.id});
+  }
+  if (is_planned) {
     grants.erase(grant);
   }
 }
@@ -188,9 +218,8 @@ void Master::erase_chain(PoolIndex resource) {
     send_grant(lock, request, extend_grant(resource, lock, request), blocked_modes, grant);
     return true;
   }
-  // The owner needs this only if it ignores the direct grant, or for the notices. The name of its
-  // own successor is a notice too.
-  const bool is_held = blocked_modes == 0 || (!grants.empty() && grants.front().predecessor != 0);
+  // The owner needs this only if it ignores the direct grant, or for the notices.
+  const bool is_held = blocked_modes == 0 || grant.has_notice;
   witness_link_.get_gate().send(
       record.owner,
       GrantedMessage{lock, record.id, request.attempt, kDirect, blocked_modes, get_value(resource),

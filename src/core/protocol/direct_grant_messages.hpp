@@ -25,7 +25,8 @@ struct SuccessorMessage {
   LockId lock = LockId::none;
   Mode mode = Mode::NL;
   std::optional<std::uint32_t> attempt;  // Present if the master has yet to grant `mode`.
-  std::optional<Successor> successor;    // Absent once that request has ended.
+  std::optional<Successor> successor;    // Absent if it has none, or none any more.
+  ModeMask blocked_modes = 0;            // The notices that follow a direct grant of `attempt`.
 };
 
 // From a former holder to its successor, which may ignore it.

@@ -23,6 +23,7 @@ struct DirectGrantState {
   Mode mode = Mode::NL;
   std::optional<std::uint32_t> attempt;  // Of the request for `mode`, if that is known.
   bool is_granted = false;
+  ModeMask blocked_modes = 0;  // See SuccessorMessage.
   std::optional<Successor> successor;
   std::optional<EarlyGrant> early_grant;
 };

@@ -30,9 +30,10 @@ DirectGrantState& MasterLink::get_attempt_state(PoolIndex lock) {
 ModeMask MasterLink::record_successor(PoolIndex lock, NodeId master,
                                       const SuccessorMessage& message) {
   DirectGrantState* state = find_direct_grant_state(lock);
-  if (!message.successor) {
+  if (!message.successor && !message.attempt) {
     if (state != nullptr) {
       state->successor.reset();
+      state->blocked_modes = 0;
     }
     return 0;
   }
@@ -49,7 +50,8 @@ ModeMask MasterLink::record_successor(PoolIndex lock, NodeId master,
   }
   state->master = context_.get_master_id(master);
   state->successor = message.successor;
-  return message.attempt && state->is_granted ? get_mode_bit(message.successor->mode) : 0;
+  state->blocked_modes = message.blocked_modes;
+  return state->is_granted ? message.blocked_modes : 0;
 }
 
 [[gnu::noinline]] void MasterLink::record_answered_attempt(PoolIndex lock) {
@@ -79,11 +81,10 @@ std::optional<GrantedMessage> MasterLink::accept_direct_grant(PoolIndex lock,
   context_.outbox.send_held(
       get_node(message.master),
       DirectGrantAcceptedMessage{handle, message.lock, message.token, message.value});
-  const std::optional<Successor>& successor = get_attempt_state(lock).successor;
   return GrantedMessage{.handle = handle,
                         .lock = message.lock,
                         .attempt = message.attempt,
-                        .blocked_modes = successor ? get_mode_bit(successor->mode) : ModeMask(),
+                        .blocked_modes = get_attempt_state(lock).blocked_modes,
                         .value = message.value,
                         .fencing_token = can_write_value(request.request.mode)
                                              ? std::optional(message.token)
@@ -101,6 +102,7 @@ void MasterLink::recall_direct_grants(MemberId master, const DirectGrantRecallMe
   if (const PoolIndex lock = table_.find_record(message.lock)) {
     if (DirectGrantState* const state = find_direct_grant_state(lock)) {
       state->successor.reset();
+      state->blocked_modes = 0;
     }
     if (table_[lock].request != 0) {
       table_.get_request(lock).recalled_token = message.token;

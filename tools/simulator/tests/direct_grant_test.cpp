@@ -61,6 +61,30 @@ TEST_F(DirectGrantTest, CarriesValueAndHigherTokenInOneHop) {
   EXPECT_EQ(successor_.blocked_modes, std::vector{Mode::EX});
 }
 
+TEST_F(DirectGrantTest, BringsNoticeOfWaiterThatIsNoSuccessor) {
+  queue_lock(kMasterNode, name_, Mode::EX);
+  ASSERT_TRUE(hand_off(holder_, successor_));
+  ASSERT_TRUE(hand_off(successor_, last_waiter_));
+  EXPECT_EQ(last_waiter_.blocked_modes, std::vector{Mode::EX});
+}
+
+TEST_F(DirectGrantTest, MasterGrantsItsOwnPlannedRequestInOneHop) {
+  ClientLock& own_waiter = queue_lock(kMasterNode, name_, Mode::EX);
+  const ClientLock& next_waiter = queue_lock(kHolderNode, name_, Mode::EX);
+  ASSERT_TRUE(hand_off(holder_, successor_));
+  ASSERT_TRUE(hand_off(successor_, last_waiter_));
+  ASSERT_TRUE(hand_off(last_waiter_, own_waiter));
+  EXPECT_EQ(count_retained_locks(crash_node(kMasterNode)), 1);
+  EXPECT_TRUE(next_waiter.is_pending());
+}
+
+TEST_F(DirectGrantTest, FailedMasterRetainsNoPlannedRequestBehindHolder) {
+  queue_lock(kMasterNode, name_, Mode::EX);
+  EXPECT_EQ(count_retained_locks(crash_node(kMasterNode)), 0);
+  client_.release_lock(holder_);
+  EXPECT_EQ(cluster_.wait_for_outcome(successor_), StatusCode::ok);
+}
+
 TEST_F(DirectGrantTest, DownConversionGrantsReader) {
   const std::string name = make_name();
   ClientLock& cached_lock = acquire_lock(kHolderNode, name, Mode::EX);
