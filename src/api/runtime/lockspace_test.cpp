@@ -294,6 +294,7 @@ TEST_F(LockspaceTest, PreparedTransactionsSurviveFullStopInTheirLockspaces) {
   }
   nodes_.clear();
   std::vector<std::future<Result<Node>>> joins;  // After a full stop, each node awaits the others.
+  joins.reserve(kNodeCount);
   for (NodeId id = 0; id < kNodeCount; ++id) {
     joins.push_back(
         std::async(std::launch::async, [this, id] { return Node::open(config_file_, id); }));

@@ -194,6 +194,7 @@ void run_benchmark(bool uses_socket, std::size_t node_count, Clock::duration dur
       require_value(prepare_local_cluster(directory.get_path(), node_count));
   const ChildProcess disk = require_value(start_disk(config_file, log_file));
   std::vector<ChildProcess> nodes;
+  nodes.reserve(node_count);
   for (NodeId node = 0; node < node_count; ++node) {
     nodes.push_back(require_value(start_node(config_file, node, log_file)));
   }
