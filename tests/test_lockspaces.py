@@ -170,7 +170,8 @@ def test_user_without_permission_can_neither_lock_list_nor_write(create_cluster)
     for client in new, connected:
         for command in [("LOCK", "seat", "EX"), ("CONVERT", lock_id, "EX"), ("LOCK.QUERY", "row"),
                         ("ORPHAN.LIST",), ("PREPARED.LIST",), ("LOCATE", "row"),
-                        ("DISK.READ", 0, 4), ("DISK.WRITE", 0, "free"), ("CANCEL", lock_id)]:
+                        ("DISK.READ", 0, 4), ("DISK.WRITE", 0, "free"),
+                        ("CONVERT", lock_id, "CW"), ("CONVERT", lock_id, "PR", "PERSISTENT")]:
             assert get_error_code(client.run_command(*command)) == "NOPERM", command
     assert new.run_command("CLIENT", "LIST") == b""
     assert new.run_command("CLIENT", "KILL", "PID", os.getpid()) == 0
@@ -182,6 +183,17 @@ def test_user_without_permission_can_neither_lock_list_nor_write(create_cluster)
 
     set_lockspace(cluster, "reports", "--users", f"{OTHER_USER_ID}, {os.geteuid()}")
     assert connected.can_lock("seat")
+
+
+def test_removed_user_can_cancel_and_convert_down(cluster, lockspace):
+    holder, waiter = connect_to(cluster, 0, lockspace), connect_to(cluster, 1, lockspace)
+    held_id, queued_id = holder.acquire_lock("row", "EX"), waiter.queue_lock("row", "EX")
+    set_lockspace(cluster, lockspace, "--users", "none")
+    assert waiter.run_command("CANCEL", queued_id) == 1
+    assert holder.run_command("CONVERT", held_id, "NL") == "OK"
+    assert holder.run_command("CONVERT", held_id, "EX").code == "NOPERM"
+    set_lockspace(cluster, lockspace, "--users", "all")
+    assert connect_to(cluster, 1, lockspace).acquire_lock("row", "EX")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a client as another user")

@@ -9,7 +9,7 @@ namespace interlock {
 constexpr std::string_view describe_retry_cause(RetryCause cause) {
   switch (cause) {
     case RetryCause::limit:
-      return "this node has reached a limit; retry when other work has ended";
+      return "this node has reached a limit or a lockspace quota; retry when other work has ended";
     case RetryCause::queue_overload:
       return "this node is overloaded: its completion queue does not drain";
     case RetryCause::master_overload:

@@ -128,6 +128,8 @@ const Command* find_command(std::string_view name) {
 bool may_run_without_permission(ClientSession& session, const Command& command) {
   const std::array endings{run_unlock,
                            run_unlock_all,
+                           run_cancel,
+                           run_convert,  // It refuses all but a down-conversion.
                            run_transaction_end,
                            run_transaction_rollback,
                            run_lock_revert,

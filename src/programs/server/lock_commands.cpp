@@ -165,6 +165,12 @@ Progress submit_conversion(ClientSession& session, std::string_view lock_id,
   if (locks.get_async_requests().contains(*lock)) {
     return session.reply_with_status(make_lock_id_error(*lock, "already has a pending request"));
   }
+  if (const Status permission = session.get_lockspace().use_lockspace(); !permission.is_ok()) {
+    const std::optional<Mode> held_mode = locks.find_lock(*lock)->held_mode;
+    if (!held_mode || !is_at_least(*held_mode, request.mode) || request.options.persistent) {
+      return session.reply_with_status(permission);
+    }
+  }
   session.confirm_exchanges(locks.find_lock(*lock)->name.get_view());
   const auto snapshot = prepare_revert(session, *lock, request.mode, request);
   const Status status = session.get_service().queue.request_conversion(
