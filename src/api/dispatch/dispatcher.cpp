@@ -375,7 +375,9 @@ std::size_t Dispatcher::run_round() {
   }
   // The clients of one lockspace take its turns in rotation.
   if (operation_count != 0) {
-    std::ranges::stable_partition(polled_connections_, &Connection::has_missed_turn);
+    // NOLINTNEXTLINE(modernize-use-ranges): Clang 14 cannot compile std::ranges::subrange.
+    std::stable_partition(polled_connections_.begin(), polled_connections_.end(),
+                          std::mem_fn(&Connection::has_missed_turn));
   }
   return operation_count;
 }
