@@ -66,6 +66,6 @@ leave now gives up its handover once its own locks have blocked requests through
 
 - A shard that moves is frozen until every incarnation has reported, which takes a few round trips. A crash in that interval, or just before the change, freezes it until the recovery.
 - A change of the shard map changes witnesses. Until a master has resent those records, its crash freezes the affected shards.
-- A survivor that has mastered more than its share for a while does not return all that memory (WAIT-12). The cause has not been examined.
+- A survivor that has mastered more than its share for a while does not return all that memory (WAIT-12). In its test, the survivor mastered all 300,000 resources from the ninth restart on, probably because the restarted nodes stayed demoted. The growth is in its pools, not in the heap.
 - A resource with 50,000 locks is suspended and transferred in one step.
 - A release that is buffered can be overtaken by its node's next request for that name. An acknowledged release cannot.

@@ -22,3 +22,8 @@ A steady load sends no marker.
 
 Only a client whose latest turn has sent a marker waits, so another one's commits go on. The socket server is one client for all its connections.
 A silent master stops that client for 25 ms once, which is about the time to its demotion.
+
+## Results
+
+`load_benchmark` at `-O1` on 6 vCPUs of a loaded host, one run each. With 3 nodes and 6 million locks, the release demoted nobody, and the longest probe took 8 ms.
+With 4 nodes and 8 million, which have more busy threads than vCPUs, one node was still demoted, after a step of 21 ms. That step was not traced.
