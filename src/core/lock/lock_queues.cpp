@@ -110,9 +110,7 @@ bool LockQueues::is_compatible_with_others(const QueueHeads& heads, MasterLockIn
   }
   const ModeMask conflicting_modes = other_modes & get_conflict_mask(mode);
   return conflicting_modes == 0 ||
-         (has_ranges(heads) &&
-          ranges_.find_other_lock(find_range_queue(heads), RangeQueues::Role::held, lock,
-                                  conflicting_modes) == 0);
+         (has_ranges(heads) && !overlaps_holder(heads, lock, conflicting_modes));
 }
 
 bool LockQueues::Contention::blocks_new_request(Mode mode, std::uint64_t sequence) const {
@@ -354,8 +352,13 @@ std::uint32_t LockQueues::grant_queued(QueueHeads& heads, std::uint32_t max_coun
 }
 
 ModeMask LockQueues::take_pending_notices(const QueueHeads& heads, MasterLockIndex lock) {
+  return has_requests(heads) ? take_contended_notices(heads, lock) : 0;
+}
+
+[[gnu::noinline]] ModeMask LockQueues::take_contended_notices(const QueueHeads& heads,
+                                                              MasterLockIndex lock) {
   MasterLock& record = locks_[lock];
-  if (!has_requests(heads) || !record.held_mode || record.is_revocable) {
+  if (!record.held_mode || record.is_revocable) {
     return 0;
   }
   const Contention& contention = get_contention(heads);

@@ -54,6 +54,11 @@ PoolIndex LockQueues::find_revocable_lock(const QueueHeads& heads, RangeView ran
          ranges_.find_other_lock(queue, Role::waiting, lock, conflicting_modes, sequence) != 0;
 }
 
+[[gnu::noinline]] bool LockQueues::overlaps_holder(const QueueHeads& heads, PoolIndex lock,
+                                                   ModeMask modes) const {
+  return ranges_.find_other_lock(find_range_queue(heads), Role::held, lock, modes) != 0;
+}
+
 bool LockQueues::overlaps_deferred_request(const QueueHeads& heads, PoolIndex lock,
                                            ModeMask modes) const {
   return find_first_deferred(heads) != 0 &&

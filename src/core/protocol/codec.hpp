@@ -116,7 +116,11 @@ struct Encoder {
         write_value(element);
       }
     } else if constexpr (std::is_same_v<Type, RangeView>) {
-      write_value(value.get_bytes());
+      if (value.is_whole()) [[likely]] {
+        write_value(std::uint8_t{0});
+      } else {
+        write_value(value.get_bytes());
+      }
     } else if constexpr (std::is_same_v<Type, EncodedRange>) {
       write_value(value.get_view());
     } else if constexpr (std::is_same_v<Type, KeyRange>) {
@@ -281,7 +285,11 @@ class Decoder {
   }
 
   RangeView read_range() {
-    const RangeView range(take_bytes(read_count()));
+    const std::size_t size = read_count();
+    if (size == 0) [[likely]] {
+      return {};
+    }
+    const RangeView range(take_bytes(size));
     if (!range.is_valid()) [[unlikely]] {
       throw_error("a key range is malformed, empty or reversed");
     }

@@ -41,6 +41,19 @@ TEST(CodecTest, RefusesMalformedPayloads) {
   EXPECT_THROW(decode<BlockingMessage>("\x05\xff\xff\xff\xff\x0f"sv), ProtocolError);
 }
 
+TEST(CodecTest, RefusesTruncatedOrInvalidRange) {
+  AcquireMessage message = kAcquire;
+  message.range.value = RangeView("\1ab");
+  const std::string bytes = encode(message);
+  const std::size_t range_offset = bytes.find("\3\1ab");
+  ASSERT_EQ(range_offset, encode(kAcquire, kMinProtocolVersion).size());
+  for (std::size_t size = range_offset + 1; size < range_offset + 4; ++size) {
+    EXPECT_THROW(decode<AcquireMessage>(bytes.substr(0, size)), ProtocolError) << "size=" << size;
+  }
+  message.range.value = RangeView("\1ba");
+  EXPECT_THROW(decode<AcquireMessage>(encode(message)), ProtocolError);
+}
+
 struct OldEntry {
   std::uint8_t number = 0;
   UnknownFields unknown_fields;

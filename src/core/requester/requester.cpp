@@ -12,7 +12,7 @@ bool adds_persistence(const LockRecord& record, const RequestOptions& options) {
   return options.persistent && !record.is_persistent;
 }
 
-Status validate_range(RangeView range, std::uint32_t protocol_version) {
+[[gnu::noinline]] Status validate_range(RangeView range, std::uint32_t protocol_version) {
   return range.is_valid()
              ? require_protocol_version(protocol_version, kRangeProtocolVersion, "range locks")
              : make_argument_error("the key range is malformed, empty or reversed");
