@@ -37,6 +37,7 @@ def test_socket_locks_byte_and_integer_ranges(cluster, name):
 @pytest.mark.parametrize(("option", "text"), [
     (("RANGE", "a", "a"), "empty"),
     (("INTRANGE", 3, 3), "empty"),
+    (("INTRANGE", "-inf", -1 << 63), "empty"),
     (("RANGE", "b", "a"), "reversed"),
     (("RANGE", "a" * 128, ""), "127"),
     (("INTRANGE", "+inf", 3), "64-bit integer or -inf"),
@@ -57,6 +58,7 @@ def test_range_lock_keeps_its_range_and_has_no_value(cluster, name):
     lock_id = client.acquire_lock(name, "EX", "RANGE", "a", "c")
     assert get_error_code(client.run_command("CONVERT", lock_id, "PR", "RANGE", "a", "b")) == "ERR"
     assert "range" in client.run_command("VALUE.SET", lock_id, "new").message
+    assert "range" in client.run_command("PAGE.GET", lock_id).message
     assert client.run_command("LOCK.TOKEN", lock_id) > 0
 
 
@@ -95,7 +97,7 @@ def test_asyncio_client_waits_for_overlapping_range(cluster, name):
 
 
 @pytest.mark.parametrize(("begin", "end"), [(3, 3), ("b", "a"), (None, ""), ("a" * 128, None),
-                                            (0, 1 << 63)])
+                                            (0, 1 << 63), (None, -1 << 63), ("a", 5)])
 def test_python_refuses_invalid_range(begin, end):
     with pytest.raises(ValueError, match="range|key"):
         KeyRange(begin, end)

@@ -165,6 +165,9 @@ INTERLOCK_API std::string make_integer_key(std::int64_t value);
 // The integers from `begin` up to but not including `end`. std::nullopt is an open end.
 inline KeyRange make_integer_range(std::optional<std::int64_t> begin,
                                    std::optional<std::int64_t> end) {
+  if (end == INT64_MIN) {
+    begin = begin.value_or(INT64_MIN);  // No integer is lower, so the range is empty.
+  }
   return {begin ? make_integer_key(*begin) : std::string(),
           end ? std::optional(make_integer_key(*end)) : std::nullopt};
 }

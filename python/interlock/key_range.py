@@ -13,13 +13,17 @@ class KeyRange:
     """The keys of a resource from `begin` up to but not including `end`. None is an open end.
 
     A string stands for its UTF-8 bytes, and a signed 64-bit integer for 8 bytes in its order.
-    Raises ValueError if the range is empty or reversed, or a key is too long.
+    Raises ValueError if the range is empty or reversed, or its keys are too long or of two kinds.
     """
 
     begin: bytes
     end: bytes | None
 
     def __init__(self, begin: Key | None, end: Key | None) -> None:
+        if None not in (begin, end) and isinstance(begin, int) != isinstance(end, int):
+            raise ValueError(f"the range [{begin!r}, {end!r}) mixes an integer with a byte string")
+        if begin is None and end == -_INTEGER_KEY_BIAS:
+            begin = end  # No integer is lower, so the range is empty.
         first_key = b"" if begin is None else _encode_key(begin)
         end_key = None if end is None else _encode_key(end)
         if end_key is not None and end_key <= first_key:

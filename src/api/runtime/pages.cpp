@@ -14,6 +14,7 @@ Status prepare_page_read(detail::ClientSession& session, LockId lock, const Gran
   if (data.page_buffer.empty()) {
     return make_argument_error("read_page needs a page_buffer");
   }
+  INTERLOCK_RETURN_IF_ERROR(detail::refuse_range_lock(session.get_client(), lock));
   INTERLOCK_RETURN_IF_ERROR(detail::validate_grant_data(session.get_client(), &data));
   return detail::prepare_lock_operation(session, lock);
 }
