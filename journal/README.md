@@ -86,7 +86,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The lock log: telling a torn tail from damage, and never refusing a release](lock-log.md) | In force |
 | [Orphan locks](orphan-locks.md) | In force; [the log](prepared-locks.md) replaced its registry |
 | [Fence agents](fence-agents.md) | In force |
-| [Recovery in the ticketing example](ticketing-recovery.md) | In force |
+| [Recovery in the ticketing example](ticketing-recovery.md) | Replaced by the next entry |
+| [The ticketing example as a page-caching database](ticketing-engine.md) | In force |
 
 ## The shared disk
 

@@ -80,3 +80,23 @@ The same cases in three alternating rounds, in which the vCPUs waited for at mos
 With `concurrent=1`, the median is 6% below 89dadcf's on disjoint keys and 16% above it on contended ones; both ranges overlap.
 On contended keys and 8 nodes, the median p99 is 122 ms at 89dadcf, 74 ms with `concurrent=1` and 25 ms by default. Stock SQLite has 0.4 ms,
 but its longest transaction takes over 3 s.
+
+## After 0.4.0
+
+The target was stock SQLite's rate on 8 nodes. Temporary timers gave these times for one connection on three nodes, with the disk image in memory, on a busy host.
+
+| µs per commit | Calls | Three samples |
+|---|--:|---|
+| Durable writes | 1.07 | 520, 785, 823 |
+| The comparison of the pages' versions with the disk: the log's index, and then the home frames | 2 reads | 353, 442, 425 |
+| Lock requests, in sequence | 11 | 378, 449, 402 |
+| `get_value` and `set_value` | 11 | 75, 66, 76 |
+| Checkpoints, with their writes | 0.03 | 104, 166, 134 |
+
+The comparison came after 0.2.0, and keeps a stale value block from losing a commit. So it stays.
+
+| Option | Result |
+|---|---|
+| Values with grants and releases | Built, and not kept. It removed 8 of the 11 calls, which cost 3 to 5 µs each while the node is awake. No gain showed beside the noise. |
+| Pages with grants | Not built. With disjoint keys no page moves, and a commit reads no page from the disk. |
+| Read the index and the home frames at once | Not built. A checkpoint between the two reads could hide a newer version. |
