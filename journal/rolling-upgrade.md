@@ -81,3 +81,5 @@ The check of its history may have needed the rest, but a hang is not excluded.
 One run at 5,000 requests/s, with 8 nodes and 3 voters on three cores of a busy host, restarted every process with 0.5.0 and again with 0.4.0. It committed 111,001 transactions and aborted none.
 It had no violation, eviction or demotion, and kept all 400 prepared transactions. Its longest request took 134 ms, which is over the target of 50 ms, but says little on such a host.
 A run of `deadlocks` with 1,500 session processes on those cores lost its connection during the check of the prepared transactions. The benchmark had probably ended; its logs were not kept.
+With 800 processes it ran to its end: 398,896 commits, no violation, and no abort but 20,333 deadlock victims. Of its 21,000 intended cycles, 669 had no victim and one had several, and one
+ticketing transaction was a victim. Late sessions may explain that, but no control without an upgrade was run.
