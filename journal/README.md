@@ -45,6 +45,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The 2 s deadlock bound on slow machines](deadlock-bound.md) | In force |
 | [200,000 deadlocks at once](deadlock-size.md) | In force; the target for unrelated transactions is missed |
 | [The hottest train](hottest-train.md) | In force |
+| [`acquire_all` without deadlocks](ordered-requests.md) | In force |
 
 ## Load
 
@@ -124,6 +125,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Transport](transport.md) | In force |
 | [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
 | [Batching](batching.md) | In force |
+| [The hops of a request and of a handoff](direct-grants.md) | In force |
 | [Extensible encodings](versions.md) | In force; [later](protocol-versions.md), each message and field got a version |
 | [Versions of messages and fields](protocol-versions.md) | In force |
 | [The first rolling upgrade](rolling-upgrade.md) | In force |
