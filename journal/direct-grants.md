@@ -43,6 +43,7 @@ handoff could lose any. A `national` booking has 20 remote requests, of which ab
 - **A notice that is one hop late broke load control.** A successor followed by the master's own request learned only from the master that it blocks. Its transaction had sent its next request
   by then, and could close a cycle. With immediate retries, 1,920 to 9,093 of 14,400 transactions a second committed. The master now sends that notice in advance too.
 - Seed 4000000247 showed a gap in the order checker, without any direct grant. It excused the position from a former master only if that was the requester's own node.
+- Seed 4000004204 still fails, and has no direct grant either. With a lease of 60 s, a request waits for over 10 s behind the lock of a node that left during a partition. It is not diagnosed.
 
 ## The master's own requests
 

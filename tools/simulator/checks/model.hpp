@@ -110,7 +110,8 @@ struct Lock {
   TransactionNumber transaction = 0;         // The one to which it is attached, if any.
   TransactionNumber owning_transaction = 0;  // No attachment changes it.
   std::optional<Mode> held_mode;
-  Instant held_since;  // The latest change of held_mode or transaction.
+  std::set<MemberId> masters;  // The other nodes that have sent it a position or a grant.
+  Instant held_since;          // The latest change of held_mode or transaction.
   std::optional<Request> request;
   std::optional<std::string> staged_value;
   bool is_persistent = false;

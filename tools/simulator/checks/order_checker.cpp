@@ -63,8 +63,14 @@ class OrderChecker : public Checker {
  private:
   // A persistent grant lets its successor proceed while it waits for the log.
   static void check_predecessor(const Lock& lock, const Request& request) {
-    if (!request.options.persistent &&
-        (request.predecessor != nullptr || request.has_failed_predecessor)) {
+    const Lock* const predecessor = request.predecessor;
+    // A demotion may have voided that grant.
+    const bool is_predecessor_blocked =
+        predecessor != nullptr && predecessor->request && lock.owner->is_live() &&
+        lock.owner->role_epoch <= request.epoch && !lock.owner->is_demoted &&
+        has_live_blocker(*predecessor, predecessor->request->mode);
+    if (request.options.persistent ? is_predecessor_blocked
+                                   : predecessor != nullptr || request.has_failed_predecessor) {
       throw Violation("order", "{} proceeded without the grant of its predecessor",
                       format_lock(lock));
     }
@@ -76,7 +82,8 @@ class OrderChecker : public Checker {
                             const Request& earlier) const {
     const auto may_have_answered = [&](const auto& entry) {
       const Member& master = entry.second;
-      return (&master == lock.owner || lock.owner->is_demoted) &&
+      return (&master == lock.owner ||
+              (lock.owner->is_demoted && lock.masters.contains(master.id))) &&
              request.epoch < master.demotion_epoch &&
              request.submitted.time <=
                  master.demotion_time + model_.get_max_true_duration(kMaxHandoverTime);

@@ -77,6 +77,18 @@ void EventRecorder::handle_send(MemberId sender, MemberId receiver, std::string_
     if (bytes.front() == FlushMarkerMessage::kType) {
       Decoder(bytes.substr(kMessageHeaderSize)).read(epoch);
     }
+    const auto record_master = [&](auto message) {
+      Decoder(bytes.substr(kMessageHeaderSize)).read(message);
+      if (const auto found = locks_by_id_.find({receiver, message.lock});
+          found != locks_by_id_.end()) {
+        found->second->model->masters.insert(sender);
+      }
+    };
+    if (bytes.front() == QueuedMessage::kType) {
+      record_master(QueuedMessage());
+    } else if (bytes.front() == GrantedMessage::kType) {
+      record_master(GrantedMessage());
+    }
     // A grant from before the sender's demotion is void.
     if (bytes.front() != GrantedMessage::kType || epoch < view.role_epochs[get_node(sender)]) {
       continue;
