@@ -23,9 +23,10 @@ deadlock detector. Sequential calls in sorted order are safe, but a `ticketing` 
 - **Wrong guess: that a limit may refuse a request when its turn comes.** Four of 1,500 seeds got `retryable` in a healthy cluster. The call had accepted it, so it now waits in the backlog.
 - **A persistent grant lets its successor proceed before the log has it,** so the grants of one call can share a write.
 - **The client's fast path serves only the names before the first that needs the engine.** Otherwise a call would hold a later name while it waits.
+- **A range lock had no reservation at first,** so 100 free ranges took 100 round trips. A range has no value, so its reservation needs only the overlapping locks and requests.
 - A sequence longer than the request window reserves as it advances, and takes one round trip per window.
 
 ## The cost
 
 A refused reservation sends no blocking notice. So names that other nodes cache are taken one after another, where the old call waited for them together.
-Range locks have no reservation either. `request_locks` remains for callers that prefer the risk of a deadlock.
+`request_locks` remains for callers that prefer the risk of a deadlock.

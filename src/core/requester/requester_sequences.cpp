@@ -30,10 +30,11 @@ bool Requester::try_reserve_lock(PoolIndex lock) {
   }
   record.has_tried_reservation = true;
   const Mode mode = record.request.mode;
-  if (grants_[lock].kind == GrantKind::none && !context_.is_demoted() &&
-      table_.get_range(lock).is_whole() && routes_.needs_round_trip(name) &&
-      !unsent_requests_.may_conflict(name.hash, mode) &&
-      (record.request.has_flag(kPersistent) || grants_.find_usable_delegation(name, mode) == 0)) {
+  const bool is_delegated = !record.request.has_flag(kPersistent) &&
+                            table_.get_range(lock).is_whole() &&
+                            grants_.find_usable_delegation(name, mode) != 0;
+  if (grants_[lock].kind == GrantKind::none && !is_delegated && !context_.is_demoted() &&
+      routes_.needs_round_trip(name) && !unsent_requests_.may_conflict(name.hash, mode)) {
     grants_.add_claimed_reservation(lock, mode);
     link_.send_acquire(lock, node);
   }

@@ -239,6 +239,9 @@ std::vector<ClientLock*> Client::request_ordered_locks(
   for (const LockSpecification& specification : specifications) {
     LockRequest request =
         make_lock_request(&transaction, specification.name, specification.mode, options);
+    const EncodedRange range =
+        *encode_range(specification.range != nullptr ? *specification.range : KeyRange());
+    request.range = range.get_view();
     ClientLock* const predecessor = locks.empty() ? nullptr : locks.back();
     if (predecessor != nullptr) {
       request.predecessor = predecessor->id;

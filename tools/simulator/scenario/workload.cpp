@@ -325,15 +325,18 @@ void Workload::request_lock(Operation operation, ClientTransaction& part) {
 }
 
 void Workload::request_ordered_locks(ClientTransaction& part) {
-  std::map<std::string_view, Mode> modes;
+  std::vector<LockSpecification> specifications;
   for (std::size_t count = 0; count < kMaxSequenceSize; ++count) {
     const NameProfile& name = draw_name(get_node(part.owner));
-    modes.emplace(name.name, draw_mode(name));
+    const Mode mode = draw_mode(name);
+    if (!name.ranges.empty()) {
+      specifications.push_back(
+          {name.name, mode, &name.ranges[random_.draw_index(name.ranges.size())]});
+    } else if (std::ranges::count(specifications, name.name, &LockSpecification::name) == 0) {
+      specifications.push_back({name.name, mode});
+    }
   }
-  std::vector<LockSpecification> specifications;
-  for (const auto& [name, mode] : modes) {
-    specifications.push_back({name, mode});
-  }
+  std::ranges::stable_sort(specifications, {}, &LockSpecification::name);
   RequestOptions options = draw_request_options();
   options.no_wait = options.notify_blockers = false;
   if (options.timeout != 0s && can_add_request(specifications.size()) &&

@@ -65,6 +65,19 @@ TEST_F(RequestSequenceTest, ValueBlocksCostNoRoundTrip) {
   EXPECT_EQ(count_round_trips(make_row_names(12)), 1);
 }
 
+TEST_F(RequestSequenceTest, FreeRangesOfOneNameTakeOneRoundTrip) {
+  const std::array<KeyRange, 3> ranges{{{"a", "b"}, {"c", "d"}, {"e", "f"}}};
+  std::vector<LockSpecification> specifications;
+  specifications.reserve(ranges.size());
+  for (const KeyRange& range : ranges) {
+    specifications.push_back({"@1/seats", Mode::EX, &range});
+  }
+  const std::vector<ClientLock*> locks =
+      client_.request_ordered_locks(cluster_.begin_transaction(0), specifications);
+  cluster_.run_for(3 * kSequenceLinkDelay);
+  EXPECT_TRUE(are_granted(locks));
+}
+
 TEST_F(RequestSequenceTest, LongSequenceTakesOneRoundTripPerWindow) {
   EXPECT_LE(count_round_trips(make_row_names(160)), 160 / 8);
 }
