@@ -61,3 +61,29 @@ among the first six of a queue is recorded in advance, and not a lone waiter. Th
 | With the master's own requests witnessed in advance | 6,513 to 7,011 | 52 to 79 | 2.8 to 3.1 |
 
 I expected a factor of 2.3. The median handoff is shorter than a hop, so most successors are on their holder's node. The likely cause is that sessions which get the lock together also request it again together.
+
+With shorter round trips, the 16 threads of 8 nodes are short of those 4 CPUs. The last variant against the first:
+
+| Added round trip, µs | Through the master | Now | Ratio of each pair |
+|--:|--:|--:|--:|
+| 100 | 4,004 to 4,594 | 6,446 to 11,550 | 1.8, 2.5, 1.6 |
+| 0 | 8,085 to 9,305 | 8,689 to 11,205 | 1.2, 1.0, 1.1 |
+
+These runs precede the advance notices.
+
+## `national` and the idle request
+
+Three runs of 0.4.0 on a quiet 32-vCPU host, with seed 7919. `national` has 8 million locks and a round trip of 100 µs. The `none` backend is a bare TCP echo.
+
+| Figure | Interlock | `none` | Valkey |
+|---|--:|--:|--:|
+| `national`, p99 in ms | 9.2, 9.2 and 1,988 | 15 to 16 | 503 to 789 |
+| Its idle request, µs | 249 to 272 | 229 to 246 | 186 to 198 |
+| `ticketing` with hashed names, p99 in µs | 532 to 537 | 901 to 1,040 | 1,565 to 1,647 |
+| `hot-row`, handoffs/s | 25,049 to 30,017 | | |
+| The same at 100 µs | 5,744 to 6,357 | | |
+
+The run with 1,988 ms had no fault, and aborted 2,670 transactions. The echo asks another node for every request, and delegations do not, so it is no lower bound. But it shows that kernel TCP on one host costs most of the gap to 2.35 ms.
+
+**Part of the idle request was an error of the emulation.** An idle master held its answer for 50 µs by sleeping, and paid a second wake-up that no network has. The engine now spins while its delay line has a message.
+On 4 shared CPUs that changed the idle request from 241 to 260 µs to 185 to 216. It makes no real cluster faster.

@@ -30,3 +30,14 @@ deadlock detector. Sequential calls in sorted order are safe, but a `ticketing` 
 
 A refused reservation sends no blocking notice. So names that other nodes cache are taken one after another, where the old call waited for them together.
 `request_locks` remains for callers that prefer the risk of a deadlock.
+
+## Measurements
+
+`ticketing` with 4 nodes on 4 shared CPUs, 2,000 transactions a second and `--round-trip-us 500`. Lock times of three alternating runs, in µs:
+
+| Variant | Interlock, median | p99 | Valkey, median | p99 |
+|---|--:|--:|--:|--:|
+| One request at a time | 1,565 to 1,622 | 3,424 to 3,604 | 2,310 to 2,327 | 5,505 to 5,603 |
+| `--acquire-all` | 664 to 709 | 1,180 to 1,278 | 668 to 721 | 950 to 1,884 |
+
+Both then take one round trip. The benchmark gives each Valkey request a name of its own, so none of them ever waits for a holder.
