@@ -101,30 +101,58 @@ void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
   });
 }
 
-// The requests of one range see a plain resource that has the locks which overlap it.
+// Requests that overlap the same locks, and are behind the same conversions, form a group. It sees
+// a plain resource that has those locks.
 void WaitForGraph::add_resource_with_ranges(std::span<const QueuedLock> locks, RangeStore& ranges,
                                             IntervalForest& forest) {
   const auto get_range = [this](const QueuedLock& lock) -> const ReportedRange& {
     return table_.get_range(table_.get_locks()[lock.index]);
   };
-  std::map<std::pair<std::string_view, std::uint64_t>, const ReportedRange*> requested_ranges;
+  std::vector<std::string_view> beginnings;
+  std::vector<std::string_view> closed_ends;
+  std::vector<std::uint64_t> conversion_sequences;
   IntervalForest::Tree tree = 0;
   for (PoolIndex record = 1; record <= locks.size(); ++record) {
-    const ReportedRange& range = get_range(locks[record - 1]);
-    ranges.set_range(record, range.range.get_view());
+    const RangeView range = get_range(locks[record - 1]).range.get_view();
+    ranges.set_range(record, range);
     forest.insert_record(tree, record);
-    if (locks[record - 1].queue != Queue::granted) {
-      requested_ranges.try_emplace({range.range.get_view().get_bytes(), range.conversion_sequence},
-                                   &range);
+    beginnings.push_back(range.get_begin());
+    if (!range.has_open_end()) {
+      closed_ends.push_back(range.get_end());
+    }
+    if (locks[record - 1].queue == Queue::converting) {
+      conversion_sequences.push_back(locks[record - 1].sequence);
+    }
+  }
+  std::ranges::sort(beginnings);
+  std::ranges::sort(closed_ends);
+  std::ranges::sort(conversion_sequences);
+
+  // The numbers of locks that begin before its end, that end before it, and that convert ahead of
+  // it.
+  using GroupKey = std::array<std::ptrdiff_t, 3>;
+  std::map<GroupKey, const ReportedRange*> first_ranges;
+  std::vector<const ReportedRange*> groups(locks.size());
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    if (locks[index].queue != Queue::granted) {
+      const ReportedRange& reported = get_range(locks[index]);
+      const RangeView range = reported.range.get_view();
+      const auto is_before_end = [range](std::string_view key) { return range.ends_after(key); };
+      const GroupKey key{
+          std::ranges::partition_point(beginnings, is_before_end) - beginnings.begin(),
+          std::ranges::upper_bound(closed_ends, range.get_begin()) - closed_ends.begin(),
+          std::ranges::upper_bound(conversion_sequences, reported.conversion_sequence) -
+              conversion_sequences.begin()};
+      groups[index] = first_ranges.try_emplace(key, &reported).first->second;
     }
   }
   std::vector<QueuedLock> overlapping_locks;
-  for (const auto& entry : requested_ranges) {
+  for (const auto& entry : first_ranges) {
     const ReportedRange& range = *entry.second;
     overlapping_locks.clear();
     forest.find_record(tree, range.range.get_view(), UINT64_MAX, [&](PoolIndex record) {
       QueuedLock& lock = overlapping_locks.emplace_back(locks[record - 1]);
-      lock.needs_lists = get_range(lock) == range;
+      lock.needs_lists = groups[record - 1] == &range;
       if (lock.queue == Queue::converting && lock.sequence > range.conversion_sequence) {
         lock.queue = Queue::granted;
         lock.effective_mode = lock.held_mode;
