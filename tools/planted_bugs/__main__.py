@@ -72,7 +72,7 @@ def find_failure(bug: Bug, build: Build, seed_count: int) -> str | None:
             if find_failed_test(original_program, bug.test):
                 raise ValueError(f"{bug.test} fails without the bug")
             return find_failed_test(program, bug.test)
-        failure = find_failed_seed(program, 0, seed_count)
+        failure = find_failed_seed(program, bug.first_seed, seed_count)
     if failure and find_failed_seed(original_program, failure[0], 1):
         raise ValueError(f"seed {failure[0]} fails without the bug")
     return f"seed {failure[0]}, {failure[1]}" if failure else None

@@ -16,6 +16,7 @@ class Bug:
     replacement: str
     compiled_file: str | None = None  # Needed if `file` is a header.
     test: str | None = None  # PROGRAM:GTEST_FILTER. Without it, random seeds must catch the bug.
+    first_seed: int = 0
 
     def get_program(self) -> str:
         return self.test.partition(":")[0] if self.test else "interlock-simulator"
