@@ -13,7 +13,7 @@ A booking of one seat between two stations took one lock for each leg, 4.3 on av
 | Master | A resource with a range lock answers the rule's questions from interval trees. They hang on the record that only a contended resource has, so an uncontended plain lock never meets them. |
 | Requester | A range takes no grant without a message. |
 | Witness | A bound applies only to overlapping requests. |
-| Wait-for graph | Each distinct requested range becomes a plain resource. |
+| Wait-for graph | The requests that overlap the same locks become a plain resource. |
 
 The [manual](../docs/internals/range-locks.md) has the details.
 
@@ -29,5 +29,6 @@ The [manual](../docs/internals/range-locks.md) has the details.
 
 - The resolver could see a false cycle through a waiter and a later, overlapping conversion. The master now reports the conversions that a range waiter is behind.
 - Two of the first 20,000 range seeds found a bug of 0.4.0 that needs no range: a stall withdrew the request for an orphan's guard, whose late grant had ended the holder's lock.
+- With one plain resource for each distinct range, 9,000 waiters for `[i, +inf)` delayed an unrelated deadlock by 10 s. Grouping by the overlapped locks makes that case linear.
 - With keys such as `customer/000000123456`, every comparison missed the 8 bytes in a tree's slot, and a request among a million cost 6 times a plain one.
   A tree now skips the prefix that its first keys share.

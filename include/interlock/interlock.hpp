@@ -238,8 +238,9 @@ class INTERLOCK_API CompletionQueue {
   Result<LockId> adopt_lock(Transaction* transaction, std::string_view name, Mode mode,
                             void* context);
 
-  // The same calls for the keys of `range`. See Transaction::acquire_range(). An adoption needs a
-  // retained lock whose range contains it, and takes over a persistent one only if it is equal.
+  // The same calls for the keys of `range`. See Transaction::acquire_range(). An adoption takes
+  // over a retained lock whose range contains it, and a persistent one only if that is equal.
+  // Without such a lock it is a try-lock.
   Result<LockId> request_range(Transaction* transaction, std::string_view name,
                                const KeyRange& range, Mode mode, const RequestOptions& options,
                                void* context);
