@@ -60,6 +60,17 @@ def test_transaction_ends_and_resources_move_before_the_stop(own_cluster):
     client.acquire_lock("other", "EX")
 
 
+def test_node_with_unwritten_page_is_not_safe_to_stop_and_can_write_it(own_cluster):
+    writer = own_cluster.connect(0)
+    lock = writer.acquire_lock("page", "EX", "NOTXN")
+    assert writer.run_pipeline([("PAGE.SET", lock, 7, "only copy"), ("UNLOCK", lock)]) == ["OK"] * 2
+    result = run_operator(own_cluster, "quiesce", 0, "--wait", 500, status=1)
+    assert "keeps unwritten pages" in result.stdout
+    lock = writer.acquire_lock("page", "PR", "NOTXN")
+    assert writer.run_pipeline([("PAGE.WRITTEN", "page", 7), ("UNLOCK", lock)]) == ["OK"] * 2
+    assert get_report(own_cluster, "quiesce", 0, *WAIT_OPTION)["is_safe_to_stop"]
+
+
 def test_open_transaction_is_reported_and_unquiesce_restores_the_node(own_cluster):
     cluster = own_cluster
     cluster.connect(1).acquire_lock("row", "EX")

@@ -64,15 +64,17 @@ admin::QuiesceReport set_quiescing(DispatchContext& context, NodeLog& log, bool 
   const Statistics statistics = engine.get_statistics();
   const std::uint64_t transaction_count =
       statistics.transaction_count + (engine.has_running_recovery() ? 1 : 0);
-  // Until then, a transaction may need a lock outside it, such as that of a cached page.
-  if (is_quiescing && transaction_count == 0) {
+  const bool has_unwritten_page = engine.find_next_unwritten_page("").has_value();
+  // Until then, a transaction or the write of a page may need a lock outside any transaction.
+  if (is_quiescing && transaction_count == 0 && !has_unwritten_page) {
     context.quiesce_phase = QuiescePhase::refusing_locks;
     engine.return_revocable_grants();
   }
   return {.epoch = engine.get_membership().get_view().epoch,
           .transaction_count = transaction_count,
           .lock_count = context.count_client_locks(statistics),
-          .is_handing_over = engine.get_handover_progress().has_value()};
+          .is_handing_over = engine.get_handover_progress().has_value(),
+          .has_unwritten_page = has_unwritten_page};
 }
 
 }  // namespace interlock::detail

@@ -391,8 +391,11 @@ struct QuiesceReport {
   std::uint64_t transaction_count = 0;
   std::uint64_t lock_count = 0;  // Of its sessions. A pending acknowledgement counts as one.
   bool is_handing_over = false;
+  bool has_unwritten_page = false;
 
-  bool is_idle() const { return transaction_count == 0 && lock_count == 0 && !is_handing_over; }
+  bool is_idle() const {
+    return transaction_count == 0 && lock_count == 0 && !is_handing_over && !has_unwritten_page;
+  }
 };
 
 // Makes the node refuse new transactions, and once it has none, new locks. Or ends that.

@@ -47,10 +47,12 @@ std::string format_stop_verdict(const Json& report) {
     return name + " is safe to stop.\n";
   }
   return fmt::format(
-      "{0} still has {1} and {2}{3}. `interlock locks --node {4}` lists the locks. It refuses new "
-      "transactions until it restarts, or until `interlock unquiesce {4}`.\n",
+      "{0} still has {1} and {2}{3}{4}. `interlock locks --node {5}` lists the locks. It refuses "
+      "new "
+      "transactions until it restarts, or until `interlock unquiesce {5}`.\n",
       name, admin::format_count(report["transaction_count"], "transaction"),
       admin::format_count(report["lock_count"], "lock"),
+      report["has_unwritten_page"] == true ? ", and keeps unwritten pages" : "",
       report["is_handing_over"] == true ? ", and hands resources over" : "", report["node"].dump());
 }
 
@@ -172,7 +174,8 @@ int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
                 {"is_safe_to_stop", report->is_idle()},
                 {"transaction_count", report->transaction_count},
                 {"lock_count", report->lock_count},
-                {"is_handing_over", report->is_handing_over}},
+                {"is_handing_over", report->is_handing_over},
+                {"has_unwritten_page", report->has_unwritten_page}},
                format_stop_verdict);
   return report->is_idle() ? kExitSuccess : kExitFailure;
 }
