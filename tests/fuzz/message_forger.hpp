@@ -67,7 +67,7 @@ class MessageForger {
   bool alter_message(std::size_t type_index, std::string& bytes) {
     return boost::mp11::mp_with_index<kTypeCount>(type_index, [&](auto index) {
       using Message = boost::mp11::mp_at<Messages, decltype(index)>;
-      if (bytes.empty() || bytes[0] != Message::kType) {
+      if (bytes.empty() || static_cast<MessageType>(bytes[0]) != Message::kType) {
         return false;
       }
       try {

@@ -31,6 +31,7 @@ class Server {
     CompletionQueue queue = get_or_abort(node.create_queue());
     disable_write_ordering(queue);
     state_.service = std::make_unique<server::LockService>(std::move(node), std::move(queue));
+    state_.lockspaces.reset_table(*state_.service);
   }
 
   // Returns the client's end.
@@ -77,8 +78,10 @@ class Server {
   LiveCluster cluster_{1};
   posix::FileDescriptor epoll_{::epoll_create1(EPOLL_CLOEXEC)};
   spdlog::logger logger_{"without sinks"};
-  server::ServerState state_{
-      .logger = &logger_, .is_lease_valid = true, .max_connection_count = kConnectionCount};
+  server::ServerState state_{.logger = &logger_,
+                             .lockspaces = server::ServerLockspaces(epoll_.get()),
+                             .is_lease_valid = true,
+                             .max_connection_count = kConnectionCount};
   server::ConnectionSet connections_{state_, epoll_.get()};
 };
 

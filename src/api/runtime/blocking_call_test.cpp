@@ -114,6 +114,7 @@ TEST_F(BlockingCallTest, ConcurrentAcquireAllCallsNeverDeadlock) {
     }
   };
   std::vector<std::jthread> sessions;
+  sessions.reserve(6);
   for (NodeId index = 0; index < 6; ++index) {
     sessions.emplace_back(run_session, index % 3);
   }
