@@ -14,3 +14,13 @@ p99 at most doubles.
 
 A request that has entered is never delayed. So the queues behind the entry, on this node and on the
 masters, stay as short as one turn. A lockspace that is alone has no limit.
+
+## Measurements
+
+All runs had two nodes and both clients on 3 CPUs, while other work kept the host's load average between 37 and 150. The bookings' p99 alone
+ranged from 1.0 to 6.3 ms, so no run settles a factor of 2. No booking was refused in any run. docs/performance.md has the last series.
+
+- **A large transaction ended in slices of 1,024 locks,** which no turn bounded. Beside another lockspace they now have 64. The noise hid the effect.
+- **A hand-over to the engine's thread blocks the socket's thread.** With hand-overs in short turns, a flood raised the bookings' median 0.9 to 2.4 times.
+  Without them, it was 0.8 to 1.4 times.
+- **Open:** an attached client that repeats refused requests 2 to 3 million times a second raised the p99 2.6 to 7.2 times in the quietest series.

@@ -126,15 +126,10 @@ const Command* find_command(std::string_view name) {
 
 // A connection whose user has lost the lockspace can still end what it has.
 bool may_run_without_permission(ClientSession& session, const Command& command) {
-  const std::array endings{run_unlock,
-                           run_unlock_all,
-                           run_cancel,
-                           run_convert,  // It refuses all but a down-conversion.
-                           run_transaction_end,
-                           run_transaction_rollback,
-                           run_lock_revert,
-                           run_lock_confirm,
-                           run_lease};
+  const std::array endings{
+      run_unlock,          run_unlock_all,           run_cancel,
+      run_convert,  // It refuses all but a down-conversion.
+      run_transaction_end, run_transaction_rollback, run_lock_revert, run_lock_confirm, run_lease};
   return (session.get_locks().get_size() != 0 || session.get_transaction_id()) &&
          std::ranges::find(endings, command.run) != endings.end();
 }

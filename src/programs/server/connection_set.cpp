@@ -212,10 +212,10 @@ void ConnectionSet::run_time_slice(Connection& connection, bool may_use_engine_t
   const bool is_shared = fair_share_.is_enabled();
   const MonotonicTime start_time = is_shared ? std::chrono::steady_clock::now() : server_.now;
   connection.read_input();
-  connection.run_time_slice(may_use_engine_thread,
-                            fair_share_.get_turn(lockspace) == FairShare::Turn::full
-                                ? kMaxCommandsPerSlice
-                                : kMaxCommandsPerReducedSlice);
+  // A hand-over would make the other lockspaces wait for the engine's thread.
+  const bool is_full = fair_share_.get_turn(lockspace) == FairShare::Turn::full;
+  connection.run_time_slice(may_use_engine_thread && is_full,
+                            is_full ? kMaxCommandsPerSlice : kMaxCommandsPerReducedSlice);
   dispatch_events(std::exchange(postponed_events_, {}));
   write_or_defer_output(connection);
   finish_time_slice(connection);
