@@ -24,3 +24,6 @@ ranged from 1.0 to 6.3 ms, so no run settles a factor of 2. No booking was refus
 - **A hand-over to the engine's thread blocks the socket's thread.** With hand-overs in short turns, a flood raised the bookings' median 0.9 to 2.4 times.
   Without them, it was 0.8 to 1.4 times.
 - **Open:** an attached client that repeats refused requests 2 to 3 million times a second raised the p99 2.6 to 7.2 times in the quietest series.
+  Its library refuses them without the node, so the client spins. One further series, with a patched benchmark, pinned that client to one CPU and
+  all else to the other two. The p99 then rose 1.1 to 1.2 times at the quota, 0.9 to 1.3 in a flood, 1.3 to 1.6 with large transactions, and 4.5 to 6.8
+  in a flood of the same lockspace. So the likely cause is the shared CPU. A quiet host must confirm that.
