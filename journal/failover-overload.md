@@ -54,6 +54,34 @@ A survivor serves 140,000 such requests a second, and had about 7 µs for each. 
 
 Changes 1, 4, 6 and 7 were not timed by themselves.
 
+With the same changes, two runs of `ticketing` without a fault had a p99 of 1.4 and 1.5 ms and no refusal. A pause had a longest wait of 2.5 s, and a leave of 0.7 s, neither with a refusal.
+
+## Runs at bb5dd898
+
+This commit has all seven changes, and other features of 0.5.0 that the runs above lack. No older commit ran beside it. The rows are in the order of execution, and the vCPU wait covers a run and those below it.
+No run had a violation, or a refusal of a survivor's transaction after the fault.
+
+| Workload and fault | p99 before, ms | Longest conflict-free wait, ms | Longest wait, s | Stall, s | Aborts | vCPU wait, s |
+|---|--:|--:|--:|--:|--:|--:|
+| `national`, crash | 4,027–7,516 | 449 | 8.86 | 1,207,825 | 1,269 | 290 |
+| `ticketing`, none | 190 in all | | | | 19,721 | |
+| `ticketing`, crash | 30–201 | 180 | 0.35 | 937,517 | 8,947 | |
+| `national`, pause | 3,221–6,174 | 311 | 8.12 | 1,111,540 | 0 | 145 |
+| `national`, crash | 113–436 | 129 | 6.39 | 312,865 | 0 | 117 |
+| `ticketing`, none | 137 in all | | | | 13,552 | |
+| `ticketing`, crash | 5–26 | 127 | 0.30 | 656,554 | 1,084 | |
+| `national`, pause | 9 | 156 | 2.48 | 177,940 | 0 | 24 |
+| `national`, two crashes | 8 | 321 | 3.94 | 248,611 | 0 | |
+| `national`, crash | 9–21 | 64 | 0.98 | 33,906 | 0 | 30 |
+| `ticketing`, none | 86 in all | | | | 7,550 | |
+| `ticketing`, crash | 3–88 | 72 | 0.31 | 712,264 | 936 | |
+| `national`, leave | 8–15 | 93 | 1.66 | 36,608 | 0 | 52 |
+
+- **The refusals have become waits.** Where the survivors lack the capacity, the stall is far above that of the runs that refused. `ticketing` with a crash had a delay of over 1 s, still
+  rising, when its load ended. A longer run would probably reach 2 s, and refuse.
+- **`ticketing` without a fault is worse than with changes 1 to 5 alone,** and so is the best crash. The host, changes 6 and 7 and the other features were not separated. Alternating runs on a quiet host are the next step.
+- The leave's p99 was 11 to 15 ms for 3 s, and then up to 1.4 s. That was not traced.
+
 ## A demoted node waited for the whole rebuild
 
 In the run with a second demotion, 1,141 requests were refused after 8.5 s. The likely cause, which a scripted test shows: the new master grants a demoted node's request before
