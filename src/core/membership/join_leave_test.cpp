@@ -47,6 +47,16 @@ TEST_P(JoinLeaveTest, LearnsOfItsJoinSoonAfterLostReplies) {
   expect_members_within(0x01, 500ms);
 }
 
+TEST_P(JoinLeaveTest, RepeatsLostLeaveSoonDespiteLongSuspicionTimeout) {
+  cluster_.options.timing.suspicion_timeout = 40s;
+  form_cluster(0x07);
+  cluster_.nodes_without_disk = 0x04;
+  cluster_.leave_nodes(0x04);
+  cluster_.run_for(500ms);
+  cluster_.nodes_without_disk = 0;
+  expect_members_within(0x03, 3s);
+}
+
 TEST_P(JoinLeaveTest, ReplacesOwnCrashedIncarnation) {
   form_cluster(0x01);
   cluster_.kill_nodes(0x01);

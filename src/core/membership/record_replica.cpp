@@ -10,6 +10,9 @@
 namespace interlock {
 namespace {
 
+// Half of a long suspicion_timeout would exceed the bound on a request's delay.
+constexpr Duration kMaxLostRequestDelay = std::chrono::seconds(2);
+
 void require_cluster(const MembershipRecord& record, const std::string& cluster_id) {
   if (record.cluster_id != cluster_id) {
     throw ProtocolError(fmt::format("the membership record belongs to cluster '{}', not '{}'",
@@ -54,9 +57,10 @@ void RecordReplica::observe_disk_revision(const PendingControl& request,
     disk_revision_ = std::max(disk_revision_, revision);
   }
   // A much later request has overtaken the awaited one, whose reply is probably lost. If that was
-  // this node's join, the members are already waiting for its heartbeat.
-  if (revision > revision_ &&
-      request.send_time >= last_request_time_ + 2 * config_.timing.renewal_interval) {
+  // this node's join or leave, the members are already waiting for it.
+  const Duration lead = request.send_time - last_request_time_;
+  if (lead >= kMaxLostRequestDelay ||
+      (revision > revision_ && lead >= 2 * config_.timing.renewal_interval)) {
     next_request_time_ = std::min(next_request_time_, request.send_time);
   }
 }
