@@ -45,3 +45,13 @@ Revocable grants now need the view lease too, also on the sessions' fast path. S
 ## Cost
 
 One comparison for each answer and each grant without a message.
+
+## An epoch before the demotion
+
+A new epoch sends the held answers, since they must precede its flush markers. But a cut-off master can learn of two epochs in turn, such as the beginning of its drain and then its
+demotion. In the first it is still the master, so its own requester accepted the grant. `unaware_demoted_master_overtakes.py` failed in about half of its runs, whenever the peer
+reconnected before the disk.
+
+Holding the flush marker behind the gate was rejected: the other members' rebuild would wait for this node's disk. The requester instead keeps such a grant undelivered until the view
+lease covers its decision, and a demotion voids an undelivered grant. Answers that awaited a witness now pass the gate too. `UnawareDemotedMasterDeliversNoGrantInEpochBeforeItsDemotion` failed before.
+A queue position from such an epoch is not held back.

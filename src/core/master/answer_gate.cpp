@@ -10,6 +10,15 @@ void AnswerGate::confirm_view(MonotonicTime time) {
   send_answers_before(expiry);
 }
 
+void AnswerGate::install_view() {
+  if (context_.is_demoted()) {
+    required_expiry_ = MonotonicTime::min();  // The answers are void.
+  } else if (!answers_.empty()) {
+    required_expiry_ = answers_.back().time + Duration(1);
+  }
+  send_answers_before(kNever);
+}
+
 void AnswerGate::start_barrier(MemberBarrier& barrier) {
   has_barrier_ = true;
   barrier.start_barrier([this, start_time = context_.now] {

@@ -44,13 +44,17 @@ class AnswerGate {
   bool is_open() const { return context_.is_view_lease_valid(); }
   void confirm_view(MonotonicTime time);
   // The flush markers of the new epoch follow every answer.
-  void install_view() { send_answers_before(kNever); }
+  void install_view();
+  // The view_lease_expiry that confirms the answers which install_view() has sent. The new view may
+  // be outdated too, so this node's requester delivers no grant of this master until then.
+  MonotonicTime get_required_expiry() const { return required_expiry_; }
 
   // While a closed gate affects requests, the members are asked too, so that a slow disk delays
   // nothing.
   bool needs_barrier() const {
     return !is_open() && !has_barrier_ &&
-           (!answers_.empty() || context_.statistics.request_count != confirmed_request_count_);
+           (!answers_.empty() || context_.view_lease_expiry < required_expiry_ ||
+            context_.statistics.request_count != confirmed_request_count_);
   }
   void start_barrier(MemberBarrier& barrier);
 
@@ -67,6 +71,7 @@ class AnswerGate {
   NodeContext& context_;
   std::deque<HeldAnswer> answers_;             // Each has a time of at least view_lease_expiry.
   std::uint64_t confirmed_request_count_ = 0;  // This node's, at the latest confirmation.
+  MonotonicTime required_expiry_ = MonotonicTime::min();
   bool has_barrier_ = false;
 };
 

@@ -111,12 +111,12 @@ void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMe
 }
 
 void WitnessLink::install_view() {
-  gate_.install_view();
   visit_nodes(std::exchange(awaited_nodes_, 0), [this](NodeId node) {
-    context_.outbox.send_bytes(context_.get_local_node(), links_[node].answers.get_bytes());
+    gate_.send_local_frames(links_[node].answers.get_bytes());
     links_[node].answers.clear();
     links_[node].answer_sizes.clear();
   });
+  gate_.install_view();
   is_synchronizing_ = false;
 }
 

@@ -114,6 +114,25 @@ TEST_F(SubmissionOrderTest, UnawareDemotedMasterDoesNotServeItsOwnLaterRequest) 
   expect_grants_in_order();
 }
 
+TEST_F(SubmissionOrderTest, UnawareDemotedMasterDeliversNoGrantInEpochBeforeItsDemotion) {
+  const std::string name = fmt::format("@{}/row", kFailingNode);
+  injector_.disconnect_from_disk(kFailingNode, 280ms);
+  injector_.cut_links(0b0110, get_node_bit(kFailingNode), false, 280ms);
+  cluster_.get_network().hold_link(0, kFailingNode);
+  injector_.demote_node(2);
+  cluster_.wait_until([this] { return get_view().is_demoted(2); });
+  demote_node();
+  submit_request(1, name);
+  cluster_.run_for(kMaxHandoverTime);
+  submit_request(kFailingNode, name);
+  step_link(0, kFailingNode, [this] {
+    return cluster_.get_engine(kFailingNode).get_membership().get_view().is_demoted(2);
+  });
+  cluster_.get_network().release_link(0, kFailingNode);
+  cluster_.run_for(250ms);
+  expect_grants_in_order();
+}
+
 TEST_F(SubmissionOrderTest, UnawareDemotedNodeDoesNotGrantLaterRequestUnderDelegation) {
   const std::string name = fmt::format("@{}/table", kFailingNode);
   obtain_delegation(kFailingNode, name, Mode::CW);
