@@ -539,7 +539,7 @@ class Checker {
         record_check(queue_order, !overtaker || overtaker->call_ns < waiter->queued_ns, waiter,
                      overtaker);
       }
-      if (waiter->has_flag(kSharedOutcome)) {
+      if (waiter->has_flag(kHasPredecessor)) {
         continue;  // It is submitted at the grant of the call's previous name, which has no record.
       }
       int64_t lead_ns = overtaker ? overtaker->call_ns - waiter->get_submission_time() : 0;

@@ -140,6 +140,8 @@ constexpr uint32_t kRollback = 16384;
 constexpr uint32_t kUnacknowledged = 32768;
 // The conversion or prepare that was to make the lock persistent has no certain outcome.
 constexpr uint32_t kUncertainPersistence = 65536;
+// A lock of acquire_all() that may wait for the grant of another lock of the call.
+constexpr uint32_t kHasPredecessor = 131072;
 
 // kEndedAfterFence: some call had already returned `fenced`, so the release or conversion must have
 // no effect.

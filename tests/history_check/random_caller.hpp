@@ -616,6 +616,12 @@ class RandomCaller {
       }
       return;
     }
+    for (size_t index = 0; is_blocking && index < locks.size(); ++index) {
+      const auto is_not_later = [&](const std::string& name) { return name <= names[index]; };
+      if (std::ranges::count_if(names, is_not_later) > 1) {
+        add_flags(locks[index]->first_request, kHasPredecessor);
+      }
+    }
     std::vector<LockId> ids(locks.size());
     const Status status =
         is_blocking ? session_.transaction.acquire_all(specifications, ids, request_options)
