@@ -6,7 +6,7 @@ namespace {
 
 using interlock::Mode;
 
-constexpr int kSeatCount = 16;
+constexpr int kJourneySeatCount = 16;
 constexpr int kJourneySessionCount = 8;
 
 // A transaction has one request that can wait, so no cycle forms.
@@ -15,8 +15,8 @@ Task book_journey(Driver& driver, const Workload&) {
   const auto end = begin + 1 + static_cast<int>(driver.draw_below(kLegCount - begin));
   const auto mode = static_cast<Mode>(driver.draw_below(6));
   TrackedTransaction transaction(driver);
-  TrackedLock& lock =
-      transaction.add_lock(fmt::format("seat/{}", driver.draw_below(kSeatCount)), Role::ordered);
+  TrackedLock& lock = transaction.add_lock(
+      fmt::format("seat/{}", driver.draw_below(kJourneySeatCount)), Role::ordered);
   lock.set_legs(begin, end);
   co_await request_with_random_options(driver, lock, mode);
   co_await driver.sleep_at_most(20 * kMillisecond);
