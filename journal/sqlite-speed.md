@@ -100,3 +100,7 @@ The comparison came after 0.2.0, and keeps a stale value block from losing a com
 | Values with grants and releases | Built, and not kept. It removed 8 of the 11 calls, which cost 3 to 5 µs each while the node is awake. No gain showed beside the noise. |
 | Pages with grants | Not built. With disjoint keys no page moves, and a commit reads no page from the disk. |
 | Read the index and the home frames at once | Not built. A checkpoint between the two reads could hide a newer version. |
+
+Three rounds on a 32-vCPU virtual machine then gave 1,960, 1,886 and 1,766 commits/s on 8 nodes, against stock SQLite's 4,433, 4,248 and 4,718. **The target is missed.**
+Without the comparison, by a temporary switch, it was 2,346, 2,284 and 2,393. The durable writes alone took 2.3 ms per commit, and stock's rate leaves 1.8 ms for everything.
+So no change to the extension that keeps one durable write per commit reaches it.

@@ -52,3 +52,36 @@ waits for the scheduler, and both variants are bound by it.
 |---|---|---|---|---|
 | 8, 640 | 3,118, 2,811, 2,913 | 726, 797, 721 | 2,368, 2,027, 2,581 | 990, 1,053, 868 |
 | 2, 160 | 15,560, 15,303, 15,585 | 31, 36, 30 | 7,900, 8,721, 7,749 | 52, 47, 52 |
+
+### On 32 cores
+
+Three alternating rounds of 7 s on a 32-vCPU AMD EPYC virtual machine, with temporary timers and switches. **Both targets are missed.** No run lost a booking.
+
+| Variant | Bookings/s | p99, ms |
+|---|---|---|
+| With grants | 61,623, 66,031, 49,915 | 26.7, 33.8, 27.5 |
+| Through the disk | 16,519, 18,930, 17,742 | 152, 108, 115 |
+| With grants, confirmed as soon as the log is durable | 63,602, 73,667, 75,899 | 22.3, 19.9, 21.2 |
+| The same through the disk | 16,788, 25,061, 21,037 | 147, 74, 97 |
+| With grants, and the seats in EX at once | 49,904 | 23.2 |
+| With grants, and both table locks at once | 72,424 | 20.1 |
+| With grants, and all three changes | 83,656 | 16.8 |
+
+None of the three changes is on main. Single runs follow the disk, whose median log write varied from 3.1 to 5.9 ms, and so do not show what each gains.
+The early confirmation is the next to build: it helps in all three rounds, but it helps the baseline too.
+
+| Step of a booking on one node, in the first round: p50 / p99, ms | With grants | Through the disk |
+|---|---|---|
+| Table locks | 0.1 / 0.9 | 0.0 / 0.2 |
+| Seats in PR | 0.4 / 2.4 | 0.2 / 1.2 |
+| The page's first visit | 1.0 / 6.0 | 7.6 / 63.9 |
+| Seats in EX | 0.2 / 2.4 | 0.0 / 2.7 |
+| The log | 5.7 / 16.2 | 9.6 / 22.3 |
+| The second visit | 0.4 / 6.1 | 0.0 / 78.9 |
+
+A page visit's p99 is a tenth of the baseline's. What remains is the log: one write took 3.2 to 5.0 ms, and a booking waits for one and a half.
+I had expected 1.3 ms. Two writes in flight, and a log whose blocks are allocated in advance, are not measured. No checkpoint ended within the three
+default runs, so they understate its cost. The runs above 70,000 bookings/s each had eight.
+
+After one crash, the rate was back within 2 s. The restart of all nodes took 9.4 to 10.5 s, since the eight recoveries run in turn, and each reads the logs and
+writes its pages again.
