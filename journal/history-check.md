@@ -78,3 +78,8 @@ When the recorder released one lock after each larger prepare, as a control, `pr
 ## In CI
 
 The workload is not seeded, a run takes minutes, and its time limits need an idle host. So CI runs only the checker, on synthetic histories, and the directed tests.
+
+## Two unexplained reports with direct grants
+
+One run of 1.35 million requests on a busy host, shortly after direct grants and ordered requests were added, reported `submission_order` for a conversion and one `wait_has_blocker`.
+Its history was not kept, so neither is explained. A later run of 300,488 requests reported nothing, and neither did a separate checker on 14.4 million requests through 1,200 faults.

@@ -62,7 +62,8 @@ class FairShareTest : public testing::Test {
     while (now_ < start_time + kDuration) {
       const MonotonicTime round_time = now_;
       fair_share_.begin_round(now_, 0);
-      for (LockspaceId lockspace = 0; lockspace < static_cast<LockspaceId>(shares.size()); ++lockspace) {
+      for (LockspaceId lockspace = 0; lockspace < static_cast<LockspaceId>(shares.size());
+           ++lockspace) {
         Outcome& outcome = outcomes[lockspace];
         if (outcome.used_fraction * kDuration >= demands[lockspace] * (now_ - start_time)) {
           continue;
