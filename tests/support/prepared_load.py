@@ -195,4 +195,4 @@ class PreparedLoad:
                 name = self._random.choice(transaction.names)
                 if isinstance(client.run_command("LOCK", name, "CR", "NOWAIT"), int):
                     assert transaction.progress != Progress.PREPARED, f"{name} was granted twice"
-                    run_checked(client, "TXN.END")
+                run_checked(client, "TXN.END")  # A conflict leaves the transaction open too.
