@@ -55,3 +55,6 @@ reconnected before the disk.
 Holding the flush marker behind the gate was rejected: the other members' rebuild would wait for this node's disk. The requester instead keeps such a grant undelivered until the view
 lease covers its decision, and a demotion voids an undelivered grant. Answers that awaited a witness now pass the gate too. `UnawareDemotedMasterDeliversNoGrantInEpochBeforeItsDemotion` failed before.
 A queue position from such an epoch is not held back.
+
+**That fix first broke exclusion.** The waiting grant kept its upgrade right, so a recall reported NL, and the master granted EX beside it. 2,300 seeds missed that, and a review of the commit found it.
+Such a grant now returns the right, as one that awaits the node's lease does. `GrantThatAwaitsViewLeaseKeepsNoUpgradeRight` failed before.

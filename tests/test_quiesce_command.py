@@ -21,7 +21,13 @@ def own_cluster(create_cluster):
 
 
 def list_warning_codes(cluster):
-    return [warning["code"] for warning in get_report(cluster, "status")["warnings"]]
+    """Waits until the cluster is healthy, which it is not during the rebuild of a new epoch."""
+    def get_healthy_report():
+        result = run_operator(cluster, "status", "--json", status=None)
+        return result.returncode == 0 and json.loads(result.stdout)
+
+    report = wait_until(get_healthy_report, "status reports no problem")
+    return [warning["code"] for warning in report["warnings"]]
 
 
 def is_lock_refused(client):

@@ -62,6 +62,9 @@ class RequestCompleter {
   }
   // See AnswerGate::get_required_expiry().
   void require_view_lease(MonotonicTime expiry) { required_view_lease_expiry_ = expiry; }
+  bool awaits_view_lease() const {
+    return context_.view_lease_expiry < required_view_lease_expiry_;
+  }
   void deliver_grants();
   // A new master has recorded the lock. If this node was demoted during that restoration,
   // deliver_grants() may have skipped its grant.
@@ -79,9 +82,6 @@ class RequestCompleter {
   std::vector<FinishedConversion>& get_finished_conversions() { return finished_conversions_; }
 
  private:
-  bool awaits_view_lease() const {
-    return context_.view_lease_expiry < required_view_lease_expiry_;
-  }
   void schedule_delivery(PoolIndex lock);
   void publish_grant(PoolIndex lock);
   void handle_publication(LockId id, const KeeperReply& reply);

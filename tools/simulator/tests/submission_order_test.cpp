@@ -133,6 +133,22 @@ TEST_F(SubmissionOrderTest, UnawareDemotedMasterDeliversNoGrantInEpochBeforeItsD
   expect_grants_in_order();
 }
 
+TEST_F(SubmissionOrderTest, GrantThatAwaitsViewLeaseKeepsNoUpgradeRight) {
+  ClientLock& upgraded = acquire_lock(kFailingNode, "@0/upgraded", Mode::PR);
+  client_.request_conversion(upgraded, Mode::EX);
+  cluster_.run_for(5ms);
+  const std::string name = fmt::format("@{}/row", kFailingNode);
+  injector_.disconnect_from_disk(kFailingNode, 220ms);
+  injector_.cut_links(0b0010, get_node_bit(kFailingNode), false, 220ms);
+  cluster_.run_for(kMaxHandoverTime + 10ms);
+  locks_.push_back(&request_lock(kFailingNode, name, Mode::PR));
+  submit_request(0, name);
+  cluster_.run_for(5ms);
+  injector_.demote_node(2);
+  cluster_.run_for(250ms);
+  expect_grants_in_order();
+}
+
 TEST_F(SubmissionOrderTest, UnawareDemotedNodeDoesNotGrantLaterRequestUnderDelegation) {
   const std::string name = fmt::format("@{}/table", kFailingNode);
   obtain_delegation(kFailingNode, name, Mode::CW);
