@@ -1,18 +1,24 @@
 """RESP3: ASYNC requests and push messages."""
 
 from support.resp import Push, get_error_code
+from support.waiting import wait_until
 
 
 def test_reply_precedes_the_pushes_of_its_request(cluster, name):
     client = cluster.connect(0, protocol=3)
-    request_count = 1000
+    request_count, epoch = 1000, cluster.get_info(0)["epoch"]
     client.send_pipeline([("LOCK", f"{name}{index}", "EX", "ASYNC")
                           for index in range(request_count)])
     replied, granted = set(), set()
     while len(granted) < request_count:
         message = client.read_message()
         if isinstance(message, Push):
-            assert message[0] == "granted" and message[1] in replied - granted
+            assert message[1] in replied - granted
+            if message[0] == "queued":
+                # Only the takeover after a demotion makes an uncontended request wait.
+                wait_until(lambda: cluster.get_info(0)["epoch"] > epoch, "the epoch has changed")
+                continue
+            assert message[0] == "granted"
             granted.add(message[1])
         else:
             replied.add(message)
