@@ -76,7 +76,7 @@ The benchmark's workers share memory with their coordinator, so two releases can
 its nodes and voters through a script that selects the release.
 
 **The target at peak load is not shown.** Three runs at 300,000 requests/s on 32 idle cores were each stopped by a limit of 220 s, before they had printed anything. The load lasts 105 s.
-The check of its history may have needed the rest, but a hang is not excluded.
+[A later run](measurements-0.5.0.md#the-upgrade-at-peak-load) ended after 254 s, most of them in the check of its history, and missed the target.
 
 One run at 5,000 requests/s, with 8 nodes and 3 voters on three cores of a busy host, restarted every process with 0.5.0 and again with 0.4.0. It committed 111,001 transactions and aborted none.
 It had no violation, eviction or demotion, and kept all 400 prepared transactions. Its longest request took 134 ms, which is over the target of 50 ms, but says little on such a host.
