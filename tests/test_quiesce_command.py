@@ -24,7 +24,10 @@ def list_warning_codes(cluster):
     """Waits until the cluster is healthy, which it is not during the rebuild of a new epoch."""
     def get_healthy_report():
         result = run_operator(cluster, "status", "--json", status=None)
-        return result.returncode == 0 and json.loads(result.stdout)
+        report = json.loads(result.stdout)
+        codes = {problem["code"] for problem in report["problems"]}
+        assert codes <= {"rebuild_incomplete"} and result.returncode == len(codes), result.stdout
+        return not codes and report
 
     report = wait_until(get_healthy_report, "status reports no problem")
     return [warning["code"] for warning in report["warnings"]]

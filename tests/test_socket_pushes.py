@@ -1,27 +1,29 @@
 """RESP3: ASYNC requests and push messages."""
 
 from support.resp import Push, get_error_code
-from support.waiting import wait_until
 
 
 def test_reply_precedes_the_pushes_of_its_request(cluster, name):
     client = cluster.connect(0, protocol=3)
-    request_count, epoch = 1000, cluster.get_info(0)["epoch"]
+    request_count = 1000
     client.send_pipeline([("LOCK", f"{name}{index}", "EX", "ASYNC")
                           for index in range(request_count)])
-    replied, granted = set(), set()
+    replied, queued, granted = set(), set(), set()
     while len(granted) < request_count:
         message = client.read_message()
         if isinstance(message, Push):
             assert message[1] in replied - granted
             if message[0] == "queued":
-                # Only the takeover after a demotion makes an uncontended request wait.
-                wait_until(lambda: cluster.get_info(0)["epoch"] > epoch, "the epoch has changed")
+                assert message[1] not in queued
+                queued.add(message[1])
                 continue
             assert message[0] == "granted"
             granted.add(message[1])
         else:
             replied.add(message)
+    # Only the takeover after a demotion makes an uncontended request wait.
+    assert not queued or any("demoted" in cluster.read_log(f"node-{node_id}")
+                             for node_id in cluster.nodes)
 
 
 def test_failures_arrive_as_pushes(cluster, name):
