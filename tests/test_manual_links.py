@@ -6,10 +6,9 @@ import subprocess
 import pytest
 from support.cluster import BINARY, REPOSITORY
 
-DIRECTORIES = "cmake deploy docs examples include journal man python scripts src tests tools"
-FILES = [path for path in (*REPOSITORY.iterdir(), *(
-    path for name in DIRECTORIES.split() for path in (REPOSITORY / name).rglob("*")))
-    if path.is_file() and path.suffix != ".pyc"]
+# Only tracked files, since concurrent tests create and delete others.
+FILES = [REPOSITORY / name for name in subprocess.check_output(
+    ["git", "ls-files"], cwd=REPOSITORY, text=True).splitlines()]
 
 
 def read_prose(page):

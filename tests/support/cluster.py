@@ -206,8 +206,9 @@ class Cluster:
             port.close()
         self._temporary_directory.cleanup()
         crashed = [p.args for p in self._processes if -p.returncode in CRASH_SIGNALS]
-        reports = [name for name, text in logs.items() if CRASH_REPORT.search(text)]
-        assert not (hung or crashed or reports), f"{hung=} {crashed=} {reports=}"
+        reports = "".join(f"\n{name}: {text[match.start():][:6000]}" for name, text in logs.items()
+                          if (match := CRASH_REPORT.search(text)))
+        assert not (hung or crashed or reports), f"{hung=} {crashed=} reports:{reports}"
 
     def _check_running(self, log_name, process):
         assert process.poll() is None, f"{log_name} exited: {self.read_log(log_name)}"
