@@ -5,7 +5,8 @@ interlock_add_component(
           lock_table.cpp
           master_link.cpp master_link_direct_grants.cpp master_link_handover.cpp
           persistent_lock_publisher.cpp transaction_preparer.cpp
-          request_completer.cpp request_monitor.cpp requester.cpp requester_sequences.cpp
+          request_completer.cpp request_monitor.cpp requester.cpp
+          requester_conversions.cpp requester_dispatch.cpp requester_sequences.cpp
           requester_wait_source.cpp
           restorer.cpp revocable_grants.cpp transaction_operations.cpp transaction_table.cpp
           wait_index.cpp

@@ -112,7 +112,11 @@ class Requester {
   void dispatch_due_requests(std::uint64_t name_hash);
   // Otherwise a later request could claim one, and overtake the request for `mode`.
   void revoke_conflicting_reservations(const HashedName& name, Mode mode);
-  RequestFlags predict_upgrade(Mode mode);
+  RequestFlags predict_upgrade(Mode mode) {
+    const bool is_expected = policy_.is_local_upgrade_enabled && is_shared_mode(mode) &&
+                             !context_.is_demoted() && upgrade_predictor_.take_credit(mode);
+    return is_expected ? kUpgradeExpected : 0;
+  }
   void convert_up(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   void convert_down(PoolIndex lock, Mode mode, const RequestOptions& options, EventTarget target);
   // Runs a deferred down-conversion of a lock whose request has kBehindWrites.
