@@ -1,5 +1,7 @@
 # Lasting invalidation
 
+[One rule for value blocks](value-rule.md) has replaced this design.
+
 ## Problem
 
 A client closed its connection between two disk writes under EX. The release invalidated the value block, but nobody else had

@@ -1,5 +1,7 @@
 # Memory layout
 
+[200 bytes per lock](bytes-per-lock.md) has superseded the record sizes of this entry.
+
 ## Problem
 
 The target is 350 bytes per held lock over all roles, with no allocation per request and no step that

@@ -1,5 +1,7 @@
 # Read-ahead for scans
 
+Read-ahead has been removed. `prefetch_lock` remains.
+
 ## Problem
 
 The workloads written after the tuning showed their worst gap on `page-cache`: p99 lock time was 0.86x the `valkey`

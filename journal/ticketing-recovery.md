@@ -1,5 +1,7 @@
 # Recovery in the ticketing example
 
+[A page-caching database](ticketing-engine.md) has replaced this design.
+
 ## Problem
 
 A booking writes several seats and a ticket. Fencing stops a dead server's writes, but leaves them

@@ -1,5 +1,7 @@
 # Value blocks in a graceful leave
 
+[One rule for value blocks](value-rule.md) has replaced this design.
+
 ## Problem
 
 A rebuild trusts only the copy of a holder that excludes writers. So a rolling restart invalidated each value that only NL or CR locks kept.

@@ -1,5 +1,7 @@
 # Value blocks through a wrong demotion
 
+[One rule for value blocks](value-rule.md) has replaced this design.
+
 ## Problem
 
 The simulator accepted an invalid value after any failure or demotion, for the rest of the run. So it could not see what a wrong

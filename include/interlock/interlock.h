@@ -606,9 +606,9 @@ interlock_status interlock_transaction_acquire(interlock_transaction* transactio
                                                size_t name_size, interlock_mode mode,
                                                const interlock_request_options* options,
                                                interlock_lock_id* lock);
-/* Acquires `count` locks, in one round trip if none is contended or has a range. If one fails,
- * releases the others. It takes the locks in the byte order of their names, so such calls never
- * deadlock with each other unless one repeats a name or its transaction holds other locks. */
+/* Acquires `count` locks, in one round trip if none is contended. If one fails, releases the
+ * others. It takes the locks in the byte order of their names, so such calls never deadlock with
+ * each other unless one repeats a name or its transaction holds other locks. */
 interlock_status interlock_transaction_acquire_all(
     interlock_transaction* transaction, const interlock_lock_specification* specifications,
     size_t count, const interlock_request_options* options, interlock_lock_id* locks);

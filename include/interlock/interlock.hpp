@@ -107,10 +107,10 @@ class INTERLOCK_API Transaction {
 
   // Blocks until a new lock is granted.
   Result<LockId> acquire(std::string_view name, Mode mode, const RequestOptions& options = {});
-  // Acquires every lock, in one round trip if none is contended or has a range, and stores their
-  // IDs in `locks`, which must have the same size. If one fails, releases the others and returns
-  // that failure. It takes the locks in the byte order of their names, so such calls never deadlock
-  // with each other unless one repeats a name or its transaction holds other locks.
+  // Acquires every lock, in one round trip if none is contended, and stores their IDs in `locks`,
+  // which must have the same size. If one fails, releases the others and returns that failure. It
+  // takes the locks in the byte order of their names, so such calls never deadlock with each other
+  // unless one repeats a name or its transaction holds other locks.
   Status acquire_all(std::span<const LockSpecification> specifications, std::span<LockId> locks,
                      const RequestOptions& options = {});
   // Blocks until the transaction holds `name` in at least `mode`. Reuses or converts its lock, but
