@@ -121,18 +121,23 @@ def test_signal_handler_can_use_the_client_at_any_moment(cluster, name):
         """)
 
 
-@pytest.mark.parametrize("interruption", [
-    "raise KeyboardInterrupt", 'client.acquire(name + "/other", "EX").release()'],
+@pytest.fixture(
+    params=["raise KeyboardInterrupt", 'client.acquire(name + "/other", "EX").release()'],
     ids=["exception", "call"])
-def test_direct_exchange_can_be_interrupted_after_each_of_its_calls(cluster, name, interruption):
-    run_program(cluster, name, f"""
+def hook_source(request):
+    """Defines a profile function that interrupts a direct exchange after `countdown` C calls."""
+    return f"""
         def interrupt_exchange(frame, event, _argument):
             global countdown
             if event == "c_return" and frame.f_code.co_filename.endswith("direct_exchange.py"):
                 countdown -= 1
                 if countdown == 0:
-                    {interruption}
+                    {request.param}
+"""
 
+
+def test_direct_exchange_can_be_interrupted_after_each_of_its_calls(cluster, name, hook_source):
+    run_program(cluster, name, hook_source + """
         interruption_count = 0
         for index in range(1, 80):
             countdown = index
@@ -152,18 +157,8 @@ def test_direct_exchange_can_be_interrupted_after_each_of_its_calls(cluster, nam
         """)
 
 
-@pytest.mark.parametrize("interruption", [
-    "raise KeyboardInterrupt", 'client.acquire(name + "/other", "EX").release()'],
-    ids=["exception", "call"])
-def test_direct_begin_can_be_interrupted_after_each_of_its_calls(cluster, name, interruption):
-    run_program(cluster, name, f"""
-        def interrupt_exchange(frame, event, _argument):
-            global countdown
-            if event == "c_return" and frame.f_code.co_filename.endswith("direct_exchange.py"):
-                countdown -= 1
-                if countdown == 0:
-                    {interruption}
-
+def test_direct_begin_can_be_interrupted_after_each_of_its_calls(cluster, name, hook_source):
+    run_program(cluster, name, hook_source + """
         interruption_count, transaction_ids = 0, set()
         for index in range(1, 50):
             countdown = index

@@ -4,16 +4,8 @@
 #include <boost/mp11/algorithm.hpp>
 #include <vector>
 
-#include "deadlock/messages.hpp"
+#include "engine/testing/engine_messages.hpp"
 #include "fuzzer.hpp"
-#include "protocol/blocking_probe_messages.hpp"
-#include "protocol/direct_grant_messages.hpp"
-#include "protocol/handover_messages.hpp"
-#include "protocol/lock_messages.hpp"
-#include "protocol/persistent_lock_messages.hpp"
-#include "protocol/query_messages.hpp"
-#include "protocol/retained_lock_messages.hpp"
-#include "protocol/takeover_messages.hpp"
 #include "stepped_cluster.hpp"
 
 namespace interlock::fuzz {
@@ -30,34 +22,14 @@ inline std::string_view take_name(Input& input) {
 // small number, so that a message passes the first checks of its handler.
 class MessageForger {
  public:
-  using Messages = boost::mp11::mp_list<
-      AcquireMessage, RestoreMessage, LocateMessage, UpdateMessage, ReleaseMessage, SplitMessage,
-      GrantedMessage, QueuedMessage, RefusedMessage, BoundMessage, BlockingMessage, ReleasedMessage,
-      RecallMessage, LocatedMessage, AssignMessage, RemoveMessage, RegisterMessage,
-      FlushMarkerMessage, RegistrationDoneMessage, RestorationDoneMessage, PredecessorMessage,
-      LookupMessage, LookupReply, SuspendMessage, SuspendReply, ResumeMessage, TransferMessage,
-      RebindMessage, DroppedMessage, PrepareReleaseMessage, ReleasePreparedMessage,
-      WitnessRecordMessage, WitnessAcknowledgementMessage, WitnessCompleteMessage,
-      WitnessResetMessage, RestoreDemandMessage, RestoreDemandDoneMessage, GuardDemandMessage,
-      GuardDemandDoneMessage, StallNoticeMessage, DepartedRecordMessage,
-      DepartedRecordsCompleteMessage, RetainedLockQuery, RetainedLockReport, RetainedLockConflict,
-      LockChangeRequest, ClaimRequest, KeeperQuery, KeeperReply, BarrierRequest, BarrierReply,
-      ResourceQuery, OwnerQuery, LockQueryReport, BlockingProbe, BlockingProbeReply,
-      SuccessorMessage, DirectGrantMessage, DirectGrantSentMessage, DirectGrantAcceptedMessage,
-      DirectGrantRecallMessage, DirectGrantRecalledMessage, ConversionAlert, deadlock::RoundRequest,
-      deadlock::WaitQuery, deadlock::WaitReport, deadlock::HoldQuery, deadlock::HoldReport,
-      deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
-      deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
-      deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
-      deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery>;
-  static constexpr std::size_t kTypeCount = boost::mp11::mp_size<Messages>::value;
+  static constexpr std::size_t kTypeCount = boost::mp11::mp_size<EngineMessages>::value;
 
   MessageForger(Input& input, const View& view, const std::vector<LockId>& locks)
       : input_(input), view_(view), locks_(locks) {}
 
   std::string forge_message() {
     return boost::mp11::mp_with_index<kTypeCount>(input_.take_index(kTypeCount), [&](auto index) {
-      boost::mp11::mp_at<Messages, decltype(index)> message;
+      boost::mp11::mp_at<EngineMessages, decltype(index)> message;
       this->fill_field(message);
       return frame_message(message);
     });
@@ -66,7 +38,7 @@ class MessageForger {
   // If `bytes` is a message of the type at `type_index`, replaces some fields and returns true.
   bool alter_message(std::size_t type_index, std::string& bytes) {
     return boost::mp11::mp_with_index<kTypeCount>(type_index, [&](auto index) {
-      using Message = boost::mp11::mp_at<Messages, decltype(index)>;
+      using Message = boost::mp11::mp_at<EngineMessages, decltype(index)>;
       if (bytes.empty() || static_cast<MessageType>(bytes[0]) != Message::kType) {
         return false;
       }

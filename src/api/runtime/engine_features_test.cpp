@@ -7,20 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class EngineFeaturesTest : public JoinedClusterFixture, public testing::WithParamInterface<bool> {
+class EngineFeaturesTest : public EmbeddedOrAttachedFixture<0> {
  protected:
-  void SetUp() override {
-    JoinedClusterFixture::SetUp();
-    if (GetParam()) {
-      attached_node_ = attach_to_node(nodes_[0]);
-    }
-  }
-  Node& get_node() { return attached_node_ ? *attached_node_ : nodes_[0]; }
   ValueBlock read_value(std::string_view name) {
     return get_value(nodes_[1].get_value(acquire_lock(1, name, Mode::CR).get_id()));
   }
-
-  std::optional<Node> attached_node_;
 };
 
 TEST_P(EngineFeaturesTest, EachWriteGrantHasHigherToken) {

@@ -11,17 +11,8 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class PreparedTransactionTest : public JoinedClusterFixture,
-                                public testing::WithParamInterface<bool> {
+class PreparedTransactionTest : public EmbeddedOrAttachedFixture<1> {
  protected:
-  void SetUp() override {
-    JoinedClusterFixture::SetUp();
-    if (GetParam()) {
-      attached_node_ = attach_to_node(nodes_[1]);
-    }
-  }
-  Node& get_node() { return attached_node_ ? *attached_node_ : nodes_[1]; }
-
   // Its locks are GLOBAL_ID/row in EX and `table` in CW.
   Transaction prepare_transaction(const std::string& global_id) {
     Transaction transaction = get_value(get_node().begin_transaction({.label = "sale"}));
@@ -56,8 +47,6 @@ class PreparedTransactionTest : public JoinedClusterFixture,
     }
     return locks;
   }
-
-  std::optional<Node> attached_node_;
 };
 
 TEST_P(PreparedTransactionTest, CoversHeldLocksAboveNullThatAreNotAttached) {

@@ -8,24 +8,14 @@ using testing::ElementsAre;
 using testing::Field;
 using testing::HasSubstr;
 
-class RangeLockTest : public JoinedClusterFixture, public testing::WithParamInterface<bool> {
+class RangeLockTest : public EmbeddedOrAttachedFixture<1> {
  protected:
-  void SetUp() override {
-    JoinedClusterFixture::SetUp();
-    if (GetParam()) {
-      attached_node_ = attach_to_node(nodes_[1]);
-    }
-  }
-  Node& get_node() { return attached_node_ ? *attached_node_ : nodes_[1]; }
-
   // Leaves no lock.
   StatusCode try_range(const KeyRange& range, Mode mode = Mode::EX,
                        std::string_view name = "seat") {
     Result<Lock> lock = nodes_[2].acquire_range(name, range, mode, {.no_wait = true});
     return lock.is_ok() ? lock->release({.acknowledge = true}).get_code() : get_code(lock);
   }
-
-  std::optional<Node> attached_node_;
 };
 
 TEST_P(RangeLockTest, ConflictsOnlyWithOverlappingLocks) {

@@ -330,14 +330,20 @@ Scenario make_older_waits() {
   return {make_hold(1, "a"), make_hold(3, "t", Mode::PR), make_wait(3, "a")};
 }
 
+// Returns the index of the first conversion in the scenario.
+std::size_t add_conversion_cycle_in_long_round(FakeCluster& cluster) {
+  start_long_round(cluster);
+  cluster.run_for(100ms);
+  const std::size_t first_index = cluster.get_scenario().size();
+  cluster.add_blocking_notice(1);
+  cluster.add_scenario(
+      {make_conversion(1, "t", Mode::PR, Mode::EX), make_conversion(2, "t", Mode::PR, Mode::EX)});
+  return first_index;
+}
+
 TEST_F(DeadlockDetectorTest, FocusedRoundFollowsOlderWaitsToTheCommonVictim) {
   cluster_.add_scenario(make_older_waits());
-  start_long_round(cluster_);
-  cluster_.run_for(100ms);
-  const std::size_t first_index = cluster_.get_scenario().size();
-  cluster_.add_blocking_notice(1);
-  cluster_.add_scenario(
-      {make_conversion(1, "t", Mode::PR, Mode::EX), make_conversion(2, "t", Mode::PR, Mode::EX)});
+  const std::size_t first_index = add_conversion_cycle_in_long_round(cluster_);
   cluster_.run_for(10ms);
   EXPECT_THAT(list_later_victims(cluster_, first_index), ElementsAre(0));
 }
@@ -346,12 +352,7 @@ TEST_F(DeadlockDetectorTest, FocusedRoundLeavesACycleThatItCannotSeeWhole) {
   Scenario older_waits = make_older_waits();
   older_waits[2].node = 0;  // A joined part waits, which the part that holds "t" does not show.
   cluster_.add_scenario(older_waits);
-  start_long_round(cluster_);
-  cluster_.run_for(100ms);
-  const std::size_t first_index = cluster_.get_scenario().size();
-  cluster_.add_blocking_notice(1);
-  cluster_.add_scenario(
-      {make_conversion(1, "t", Mode::PR, Mode::EX), make_conversion(2, "t", Mode::PR, Mode::EX)});
+  const std::size_t first_index = add_conversion_cycle_in_long_round(cluster_);
   cluster_.run_for(100ms);
   EXPECT_THAT(list_later_victims(cluster_, first_index), IsEmpty());
   cluster_.run_for(3s);

@@ -11,38 +11,10 @@ import subprocess
 import sys
 import time
 
+from block_writer import make_writer_source
 from harness import BINARY, Cluster, run_reproduction, wait_until
 
-WRITER_SOURCE = r"""
-#include <interlock/interlock.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <unistd.h>
-
-int main(int argument_count, char** arguments) {
-  static char block[1 << 20];
-  interlock_node* node;
-  interlock_queue* queue;
-  const int node_id = atoi(arguments[2]);
-  if (interlock_node_open(arguments[1], node_id, NULL, &node) ||
-      interlock_node_create_queue(node, &queue))
-    return 2;
-  puts("ready");
-  fflush(stdout);
-  getchar();
-  for (size_t pending_count = 0, event_count;; pending_count -= event_count) {
-    for (; pending_count < 256; ++pending_count) {
-      const uint64_t offset =
-          node_id * (16 << 20) + rand() % ((16 << 20) / sizeof block) * sizeof block;
-      if (interlock_queue_write_disk(queue, offset, block, sizeof block, false, NULL))
-        return 2;
-    }
-    usleep(2000);
-    interlock_event events[256];
-    interlock_queue_poll(queue, events, sizeof *events, 256, 0, &event_count);
-  }
-}
-"""
+WRITER_SOURCE = make_writer_source(block_size=1 << 20)
 NODE_COUNT = 8
 ROUND_COUNT = 5
 OBSERVATION_TIME_S = 40

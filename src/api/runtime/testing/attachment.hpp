@@ -19,4 +19,21 @@ inline Node attach_to_node(Node& node) {
       get_value(detail::receive_attach_reply(posix::FileDescriptor(sockets[1]))));
 }
 
+// If the test parameter is true, get_node() returns a handle that is attached to node `kNodeId`.
+// Otherwise it returns the embedded node.
+template <NodeId kNodeId>
+class EmbeddedOrAttachedFixture : public JoinedClusterFixture,
+                                  public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    JoinedClusterFixture::SetUp();
+    if (GetParam()) {
+      attached_node_ = attach_to_node(nodes_[kNodeId]);
+    }
+  }
+  Node& get_node() { return attached_node_ ? *attached_node_ : nodes_[kNodeId]; }
+
+  std::optional<Node> attached_node_;
+};
+
 }  // namespace interlock
