@@ -13,7 +13,7 @@ A booking of one seat between two stations took one lock for each leg, 4.3 on av
 | Master | A resource with a range lock answers the rule's questions from interval trees. They hang on the record that only a contended resource has, so an uncontended plain lock never meets them. |
 | Requester | A range takes no grant without a message. |
 | Witness | A bound applies only to overlapping requests. |
-| Wait-for graph | The requests that overlap the same locks become a plain resource. |
+| Wait-for graph | Each biclique of overlapping locks has the lists of a plain resource. |
 
 The [manual](../docs/internals/range-locks.md) has the details.
 
@@ -32,3 +32,24 @@ The [manual](../docs/internals/range-locks.md) has the details.
 - With one plain resource for each distinct range, 9,000 waiters for `[i, +inf)` delayed an unrelated deadlock by 10 s. Grouping by the overlapped locks makes that case linear.
 - With keys such as `customer/000000123456`, every comparison missed the 8 bytes in a tree's slot, and a request among a million cost 6 times a plain one.
   A tree now skips the prefix that its first keys share.
+
+## DL-40: staggered ranges in the wait-for graph
+
+Grouping by the overlapped locks left 9,000 waiters for `[i, i + 4,500)` with 9,000 groups. A two-request deadlock in another lockspace then took 4.2 s.
+
+| Option | Result |
+|---|---|
+| Prune the requests that nothing waits for | Not built. One cycle through the waiters would restore the quadratic size. |
+| A resolver or a time slice for each lockspace | Not built. The waiters' own lockspace would still miss the bound. |
+| Cover the overlapping pairs with bicliques, from two segment trees | Chosen. The same deadlock takes 0.1 s, with 32 vertices per waiter. |
+
+A request now has O(log n) lists of blockers instead of two, which `fork` vertices connect. It has no pairwise work, so the groups and the interval tree are gone.
+A blocker of a range resource is never marked redundant, since the requests of a list differ in their ranges.
+
+The bulk selector added an edge from each blocker of a surviving request to each of its lists, which is O(log² n). Through the transaction's vertex it is O(log n).
+These are single runs at `-O1` on a busy host, in which 2 to 1,000 holders close cycles through the waiters:
+
+| Waiters | Graph and components, ms | Selection with an edge per pair, ms | Through the transaction, ms |
+|--:|--:|--:|--:|
+| 9,000 | 55–88 | 200–362 | 122–269 |
+| 40,000 | 282–473 | 1,356–2,559 | 698–1,412 |

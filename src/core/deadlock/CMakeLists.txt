@@ -1,10 +1,11 @@
 interlock_add_component(deadlock
   SOURCES acyclic_graph.cpp bulk_selector.cpp cancel_plan.cpp confirmation_log.cpp
-          cycle_search.cpp exact_selector.cpp
+          cycle_search.cpp exact_selector.cpp overlap_cover.cpp
           deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
           report_collector.cpp round_part.cpp round_reports.cpp round_task.cpp
           round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
-          wait_chain_lengths.cpp wait_for_graph.cpp wait_reporter.cpp wait_table.cpp
+          wait_chain_lengths.cpp wait_for_graph.cpp wait_for_graph_ranges.cpp wait_reporter.cpp
+          wait_table.cpp
   LIBRARIES interlock_lock)
 
 if(INTERLOCK_BUILD_TESTS)
@@ -13,6 +14,7 @@ if(INTERLOCK_BUILD_TESTS)
     LIBRARIES interlock_deadlock)
   interlock_add_test(deadlock SHARDS 3 SOURCES deadlock_detector_test.cpp resolver_election_test.cpp
                                       victim_rules_test.cpp acyclic_graph_test.cpp
+                                      range_graph_test.cpp
                      LIBRARIES interlock_deadlock_testing)
   interlock_add_test(deadlock_property SHARDS 6 SOURCES deadlock_property_test.cpp
                      LIBRARIES interlock_deadlock_testing rapidcheck

@@ -122,7 +122,9 @@ bool BulkSelector::try_connect_blockers(const Candidate& candidate, BlockerGroup
 // those are decided first. With one mode per resource, the topological order already has them
 // first.
 void BulkSelector::decide_transaction(Transaction candidates) {
-  if (candidates.size() == 1) {
+  // Among ranges, a request has many lists and many blockers. The transaction's vertex then saves
+  // an edge for each pair.
+  if (candidates.size() == 1 && candidates.front().awaited_segments.size() <= 2) {
     survivors_.add_segments(get_blockers(candidates.front(), kTransactionGroup));
     candidates.front().is_victim = !try_connect_blockers(candidates.front(), kTransactionGroup);
     return;

@@ -17,11 +17,7 @@ SurvivorGraph::SurvivorGraph(const WaitForGraph& graph, std::span<const Vertex> 
 SurvivorGraph::Index SurvivorGraph::divide_lists(std::span<const Vertex> requests) {
   std::vector<bool> begins_segment(graph_.get_vertex_count());
   for (const Vertex request : requests) {
-    for (const Vertex blocker : {graph_[request].first_target, graph_[request].second_target}) {
-      if (blocker != kNoIndex) {
-        begins_segment[blocker] = true;
-      }
-    }
+    graph_.visit_awaited_lists(request, [&](Vertex blocker) { begins_segment[blocker] = true; });
   }
   std::uint32_t list_number = 0;
   list_numbers_.push_back(kNoIndex);
@@ -38,11 +34,8 @@ SurvivorGraph::Index SurvivorGraph::divide_lists(std::span<const Vertex> request
 
 SurvivorGraph::RequestSegments SurvivorGraph::get_awaited_segments(Vertex request) const {
   RequestSegments segments;
-  for (const Vertex blocker : {graph_[request].first_target, graph_[request].second_target}) {
-    if (blocker != kNoIndex) {
-      segments.push_back(segments_[blocker]);
-    }
-  }
+  graph_.visit_awaited_lists(request,
+                             [&](Vertex blocker) { segments.push_back(segments_[blocker]); });
   return segments;
 }
 

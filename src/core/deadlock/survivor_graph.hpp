@@ -6,7 +6,7 @@
 // segments, and a transaction needs one only if it has several requests. Not thread-safe.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "deadlock/acyclic_graph.hpp"
 #include "deadlock/sparse_bitset.hpp"
@@ -18,7 +18,7 @@ class SurvivorGraph {
  public:
   using Index = AcyclicGraph::Index;  // Of a segment or a transaction.
   using IndexSpan = AcyclicGraph::IndexSpan;
-  using RequestSegments = boost::container::static_vector<Index, 2>;
+  using RequestSegments = boost::container::small_vector<Index, 2>;
 
   // Only `requests`, and the blockers that they lead to, may be used.
   SurvivorGraph(const WaitForGraph& graph, std::span<const Vertex> requests);

@@ -1,7 +1,6 @@
 #include "deadlock/wait_for_graph.hpp"
 
 #include <algorithm>
-#include <map>
 #include <tuple>
 
 namespace interlock::deadlock {
@@ -35,12 +34,13 @@ WaitForGraph::WaitForGraph(const WaitTable& table) : table_(table) {
                          .effective_mode = lock.has_request ? lock.requested_mode : held_mode};
     }
   }
-  RangeStore ranges;
-  IntervalForest forest(ranges);
   for (std::size_t index = 0; index < resources.size(); ++index) {
-    table.get_resources()[index].has_ranges
-        ? add_resource_with_ranges(resources[index], ranges, forest)
-        : add_resource(resources[index]);
+    std::ranges::sort(resources[index], [](const QueuedLock& first, const QueuedLock& second) {
+      return std::tie(first.queue, first.sequence, first.index) <
+             std::tie(second.queue, second.sequence, second.index);
+    });
+    table.get_resources()[index].has_ranges ? add_resource_with_ranges(resources[index])
+                                            : add_resource(resources[index]);
   }
   // A request whose grant is in flight blocks the requests behind it, but waits for nothing.
   for (Vertex request = 0; request < table.get_wait_count(); ++request) {
@@ -74,11 +74,7 @@ VertexList WaitForGraph::add_requests_and_transactions() {
   return transactions;
 }
 
-void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
-  std::sort(locks.begin(), locks.end(), [](const QueuedLock& first, const QueuedLock& second) {
-    return std::tie(first.queue, first.sequence, first.index) <
-           std::tie(second.queue, second.sequence, second.index);
-  });
+void WaitForGraph::add_resource(std::span<const QueuedLock> locks) {
   ModeMask requested_modes = 0;
   ModeMask conversion_modes = 0;
   std::size_t holder_count = 0;
@@ -88,7 +84,7 @@ void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
       ++holder_count;
       continue;
     }
-    const ModeMask mode_bit = lock.needs_lists ? get_mode_bit(lock.effective_mode) : 0;
+    const ModeMask mode_bit = get_mode_bit(lock.effective_mode);
     requested_modes |= mode_bit;
     if (lock.queue == Queue::converting) {
       conversion_modes |= mode_bit;
@@ -101,68 +97,6 @@ void WaitForGraph::add_resource(std::span<QueuedLock> locks) {
   });
 }
 
-// Requests that overlap the same locks, and are behind the same conversions, form a group. It sees
-// a plain resource that has those locks.
-void WaitForGraph::add_resource_with_ranges(std::span<const QueuedLock> locks, RangeStore& ranges,
-                                            IntervalForest& forest) {
-  const auto get_range = [this](const QueuedLock& lock) -> const ReportedRange& {
-    return table_.get_range(table_.get_locks()[lock.index]);
-  };
-  std::vector<std::string_view> beginnings;
-  std::vector<std::string_view> closed_ends;
-  std::vector<std::uint64_t> conversion_sequences;
-  IntervalForest::Tree tree = 0;
-  for (PoolIndex record = 1; record <= locks.size(); ++record) {
-    const RangeView range = get_range(locks[record - 1]).range.get_view();
-    ranges.set_range(record, range);
-    forest.insert_record(tree, record);
-    beginnings.push_back(range.get_begin());
-    if (!range.has_open_end()) {
-      closed_ends.push_back(range.get_end());
-    }
-    if (locks[record - 1].queue == Queue::converting) {
-      conversion_sequences.push_back(locks[record - 1].sequence);
-    }
-  }
-  std::ranges::sort(beginnings);
-  std::ranges::sort(closed_ends);
-  std::ranges::sort(conversion_sequences);
-
-  // The numbers of locks that begin before its end, that end before it, and that convert ahead of
-  // it.
-  using GroupKey = std::array<std::ptrdiff_t, 3>;
-  std::map<GroupKey, const ReportedRange*> first_ranges;
-  std::vector<const ReportedRange*> groups(locks.size());
-  for (std::size_t index = 0; index < locks.size(); ++index) {
-    if (locks[index].queue != Queue::granted) {
-      const ReportedRange& reported = get_range(locks[index]);
-      const RangeView range = reported.range.get_view();
-      const auto is_before_end = [range](std::string_view key) { return range.ends_after(key); };
-      const GroupKey key{
-          std::ranges::partition_point(beginnings, is_before_end) - beginnings.begin(),
-          std::ranges::upper_bound(closed_ends, range.get_begin()) - closed_ends.begin(),
-          std::ranges::upper_bound(conversion_sequences, reported.conversion_sequence) -
-              conversion_sequences.begin()};
-      groups[index] = first_ranges.try_emplace(key, &reported).first->second;
-    }
-  }
-  std::vector<QueuedLock> overlapping_locks;
-  for (const auto& entry : first_ranges) {
-    const ReportedRange& range = *entry.second;
-    overlapping_locks.clear();
-    forest.find_record(tree, range.range.get_view(), UINT64_MAX, [&](PoolIndex record) {
-      QueuedLock& lock = overlapping_locks.emplace_back(locks[record - 1]);
-      lock.needs_lists = groups[record - 1] == &range;
-      if (lock.queue == Queue::converting && lock.sequence > range.conversion_sequence) {
-        lock.queue = Queue::granted;
-        lock.effective_mode = lock.held_mode;
-      }
-      return false;
-    });
-    add_resource(overlapping_locks);
-  }
-}
-
 void WaitForGraph::add_blockers_ahead(std::span<const QueuedLock> locks, Mode mode) {
   while (!locks.back().is_request_for(mode)) {
     locks = locks.first(locks.size() - 1);
@@ -172,16 +106,7 @@ void WaitForGraph::add_blockers_ahead(std::span<const QueuedLock> locks, Mode mo
     if (lock.is_request_for(mode)) {
       vertices_[lock.index].first_target = blockers;
     }
-    if (!are_compatible(lock.effective_mode, mode)) {
-      const VertexKind kind =
-          are_compatible(lock.held_mode, mode) ? VertexKind::requested_mode : VertexKind::held_mode;
-      blockers = add_vertex({lock.transaction, blockers, lock.index, kind});
-    } else if (lock.queue != Queue::granted) {
-      const bool is_redundant = lock.queue == Queue::waiting && lock.needs_lists &&
-                                is_at_least(mode, lock.effective_mode);
-      blockers =
-          add_vertex({lock.index, blockers, lock.index, VertexKind::queue_position, is_redundant});
-    }
+    blockers = add_blocker_ahead(lock, mode, blockers, /*has_same_range=*/true);
   }
   vertices_[locks.back().index].first_target = blockers;
 }
@@ -192,10 +117,30 @@ void WaitForGraph::add_conversions_behind(std::span<const QueuedLock> conversion
     if (lock->is_request_for(mode)) {
       vertices_[lock->index].second_target = blockers;
     }
-    if (!are_compatible(lock->held_mode, mode)) {
-      blockers = add_vertex({lock->transaction, blockers, lock->index, VertexKind::held_mode});
-    }
+    blockers = add_blocker_behind(*lock, mode, blockers);
   }
+}
+
+Vertex WaitForGraph::add_blocker_ahead(const QueuedLock& lock, Mode mode, Vertex blockers,
+                                       bool has_same_range) {
+  if (!are_compatible(lock.effective_mode, mode)) {
+    const VertexKind kind =
+        are_compatible(lock.held_mode, mode) ? VertexKind::requested_mode : VertexKind::held_mode;
+    return add_vertex({lock.transaction, blockers, lock.index, kind});
+  }
+  if (lock.queue == Queue::granted) {
+    return blockers;
+  }
+  const bool is_redundant =
+      lock.queue == Queue::waiting && has_same_range && is_at_least(mode, lock.effective_mode);
+  return add_vertex({lock.index, blockers, lock.index, VertexKind::queue_position, is_redundant});
+}
+
+Vertex WaitForGraph::add_blocker_behind(const QueuedLock& conversion, Mode mode, Vertex blockers) {
+  return are_compatible(conversion.held_mode, mode)
+             ? blockers
+             : add_vertex(
+                   {conversion.transaction, blockers, conversion.index, VertexKind::held_mode});
 }
 
 Vertex WaitForGraph::add_vertex(const VertexData& data) {

@@ -7,8 +7,8 @@
 // The requests for one mode on one resource share a linked list of blockers, and each leads to the
 // part of it that is ahead. A conversion has a second list, of the conversions behind it.
 //
-// Only locks that overlap wait for each other. So on a resource with ranges, the requests for one
-// mode and one range share a list, and the size can be quadratic in the distinct ranges.
+// Only locks that overlap wait for each other. So a resource with n ranges has such lists for each
+// biclique of overlap_cover.hpp. That makes O(n log n) vertices, and O(log n) lists per request.
 //
 // Invariants:
 //   1. A request waits for another exactly when a path of intermediate vertices connects them.
@@ -19,8 +19,8 @@
 
 #include <span>
 
+#include "deadlock/overlap_cover.hpp"
 #include "deadlock/wait_table.hpp"
-#include "lock/interval_forest.hpp"
 #include "lock/mode.hpp"
 
 namespace interlock::deadlock {
@@ -29,7 +29,8 @@ using Vertex = std::uint32_t;
 using VertexList = HugePageVector<Vertex>;
 
 enum class VertexKind : std::uint8_t {
-  request,      // Leads to its two lists of blockers.
+  request,      // Leads to its lists of blockers. Only its second target can be a fork.
+  fork,         // Leads likewise to further lists of one request.
   transaction,  // Leads to one request of a transaction, and to its other requests.
   // The other kinds are blockers. Their first target is:
   held_mode,       // the transaction of a lock that blocks by its held mode;
@@ -64,6 +65,20 @@ class WaitForGraph {
   const TransactionEntry& get_transaction(Vertex vertex) const {
     return table_.get_transactions()[get_lock(vertex).transaction_index].summary;
   }
+  // Calls visit(blocker) with the first vertex of each list that `request` leads to.
+  template <typename Visitor>
+  void visit_awaited_lists(Vertex request, Visitor&& visit) const {
+    Vertex vertex = request;
+    for (; vertex != kNoIndex && !vertices_[vertex].is_blocker();
+         vertex = vertices_[vertex].second_target) {
+      if (vertices_[vertex].first_target != kNoIndex) {
+        visit(vertices_[vertex].first_target);
+      }
+    }
+    if (vertex != kNoIndex) {
+      visit(vertex);
+    }
+  }
 
  private:
   enum class Queue : std::uint8_t { granted, converting, waiting };
@@ -76,22 +91,27 @@ class WaitForGraph {
     Queue queue = Queue::granted;
     Mode held_mode = Mode::NL;
     Mode effective_mode = Mode::NL;  // For the requests behind it.
-    bool needs_lists = true;         // Otherwise its request only blocks those that do.
 
     bool is_request_for(Mode mode) const {
-      return queue != Queue::granted && effective_mode == mode && needs_lists;
+      return queue != Queue::granted && effective_mode == mode;
     }
   };
 
   bool can_wait(std::uint32_t lock_index) const;
   // Returns the vertex of each transaction, which is kNoIndex if it has no request.
   VertexList add_requests_and_transactions();
-  void add_resource(std::span<QueuedLock> locks);
-  // `ranges` and `forest` are buffers.
-  void add_resource_with_ranges(std::span<const QueuedLock> locks, RangeStore& ranges,
-                                IntervalForest& forest);
+  // `locks` are in the order of their queues.
+  void add_resource(std::span<const QueuedLock> locks);
+  void add_resource_with_ranges(std::span<const QueuedLock> locks);
   void add_blockers_ahead(std::span<const QueuedLock> locks, Mode mode);
   void add_conversions_behind(std::span<const QueuedLock> conversions, Mode mode);
+  // `requests` and `blockers` are indexes in `locks`. Only the requests for `mode` get lists.
+  void add_overlapping_blockers(std::span<const QueuedLock> locks, RangeIndexSpan requests,
+                                RangeIndexSpan blockers, Mode mode);
+  void add_awaited_list(Vertex request, Vertex blockers);
+  // These return the list `blockers`, extended by `lock` if that blocks a request for `mode`.
+  Vertex add_blocker_ahead(const QueuedLock& lock, Mode mode, Vertex blockers, bool has_same_range);
+  Vertex add_blocker_behind(const QueuedLock& conversion, Mode mode, Vertex blockers);
   Vertex add_vertex(const VertexData& data);
 
   const WaitTable& table_;
