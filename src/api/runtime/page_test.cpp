@@ -392,6 +392,18 @@ TEST_P(PageTest, CommitNumberOfAFastLockReachesTheNextWriter) {
   EXPECT_GE(get_node(2).get_commit_number(), number);
 }
 
+TEST_P(PageTest, RefusesTheNamesOfGuards) {
+  Node& node = get_node(0);
+  EXPECT_CODE(node.acquire("interlock/page/0123456789abcdef", Mode::NL), invalid_argument);
+  Transaction transaction = get_value(node.begin_transaction());
+  EXPECT_CODE(transaction.hold_at_least("interlock/page/", Mode::EX), invalid_argument);
+  const std::array<LockSpecification, 2> locks{{{"a", Mode::EX}, {"interlock/page/1", Mode::EX}}};
+  std::array<LockId, 2> lock_ids{};
+  EXPECT_CODE(transaction.acquire_all(locks, lock_ids), invalid_argument);
+  EXPECT_OK(get_node(1).acquire("a", Mode::EX, {.timeout = 10s}));
+  EXPECT_OK(node.acquire("interlock/pages", Mode::EX));
+}
+
 class PageUpgradeTest : public ClusterFixture {
  protected:
   PageUpgradeTest()
@@ -413,6 +425,7 @@ TEST_F(PageUpgradeTest, ValuesWorkButPagesAndCommitNumbersAwaitVersion8) {
   EXPECT_EQ(data.value.get_bytes(), "value");
   EXPECT_CODE(nodes_[0].issue_commit_number(), unsupported);
   EXPECT_CODE(nodes_[0].confirm_page_written("page", 1), unsupported);
+  EXPECT_OK(nodes_[0].acquire("interlock/page/1", Mode::EX));
 }
 
 }  // namespace

@@ -76,7 +76,7 @@ void RetainedLockService::check_requests() {
     const PendingRequest& pending = queues_.get_requests()[index];
     const MasterLock& record = queues_.get_lock(pending.lock);
     if (!pending.request.has_flag(kFailIfRetained) ||
-        is_at_least(record.held_mode.value_or(Mode::NL), pending.request.mode)) {
+        (record.held_mode && is_at_least(*record.held_mode, pending.request.mode))) {
       return;
     }
     const bool has_ranges = queues_.has_ranges(resources_[record.resource].queues);

@@ -1,6 +1,7 @@
 // The part of Requester that validates the requests for new locks, and grants or sends them.
 #include "base/status_macros.hpp"
 #include "protocol/feature_gate.hpp"
+#include "protocol/reserved_names.hpp"
 #include "requester/errors.hpp"
 #include "requester/requester.hpp"
 
@@ -20,7 +21,8 @@ Status Requester::validate_request(const LockRequest& request) const {
       table_.get_transactions().find_transaction(request.transaction) == 0) {
     return make_unknown_transaction_error();
   }
-  if (Status status = validate_name(context_.view.lockspaces.remove_tag(request.name));
+  if (Status status = validate_application_name(context_.view.lockspaces.remove_tag(request.name),
+                                                context_.view.protocol_version);
       !status.is_ok()) {
     return status;
   }

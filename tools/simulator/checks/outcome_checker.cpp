@@ -115,10 +115,10 @@ class OutcomeChecker : public Checker {
     switch (status) {
       case StatusCode::conflict:
         return request.kind == RequestKind::adoption ||
-               ((request.options.no_wait ||
-                 (request.options.fail_if_retained &&
-                  model_.last_retention_step > request.submitted.step)) &&
-                request.is_subject_to_queue());
+               (request.options.no_wait && request.is_subject_to_queue()) ||
+               (request.options.fail_if_retained &&
+                model_.last_retention_step > request.submitted.step &&
+                (request.is_subject_to_queue() || request.kind == RequestKind::new_lock));
       case StatusCode::timeout:
         return request.options.timeout &&
                model_.now.time >= request.submitted.time +

@@ -201,6 +201,26 @@ TEST_F(PageTransferTest, WriterThatDiesBeforeItHasItsGuardStillHoldsThePage) {
   }
 }
 
+TEST_F(PageTransferTest, RecoveryHandlerCannotReleaseAGuard) {
+  const MemberId writer = cluster_.get_member(4);
+  pass_page(4, acquire_lock(4, "@0/unwritten", Mode::EX));
+  scheduler_.run_for(10ms);
+  injector_.crash_node(4, /*refuses_connections=*/true);
+  wait_for_event(0, EventType::recovery_requested);
+  const auto release_lock = [&](std::string_view name) {
+    return cluster_.call_engine(0, [&](Engine& engine) {
+      return engine.release_retained_lock(writer, name, {.queue = 1});
+    });
+  };
+  EXPECT_TRUE(release_lock("@0/unwritten").is_ok());
+  EXPECT_EQ(release_lock(fmt::format("interlock/page/{:016x}", HashedName("@0/unwritten").hash))
+                .get_code(),
+            StatusCode::invalid_argument);
+  scheduler_.run_for(10ms);
+  EXPECT_EQ(read_page(1, acquire_lock(1, "@0/unwritten", Mode::PR)).state,
+            PageState::awaits_recovery);
+}
+
 TEST_F(PageTransferTest, FailureDelaysOnlyThePagesThatItsNodeHadNotWritten) {
   pass_page(4, acquire_lock(4, "@0/unwritten", Mode::EX));
   scheduler_.run_for(10ms);

@@ -127,6 +127,20 @@ TEST_F(TakeoverTest, FailsRequestsThatWouldWaitForTheRecovery) {
   EXPECT_TRUE(unrelated_request.is_pending());
 }
 
+TEST_F(TakeoverTest, FailsNullRequestOnlyOnNameThatIsFrozenUntilTheRecovery) {
+  constexpr RequestOptions kOptions{.fail_if_retained = true};
+  const std::string seat = make_name(1, 0);
+  acquire_lock(kFailingNode, seat, Mode::EX);
+  crash_node();
+  const ClientLock& frozen_request = request_lock(2, "@3/frozen", Mode::NL, kOptions);
+  const ClientLock& retained_request = request_lock(2, seat, Mode::NL, kOptions);
+  const ClientLock& plain_request = request_lock(2, "@3/frozen", Mode::NL);
+  cluster_.run_for(5ms);
+  EXPECT_EQ(frozen_request.outcome, StatusCode::conflict);
+  EXPECT_EQ(retained_request.outcome, StatusCode::ok);
+  EXPECT_TRUE(plain_request.is_pending());
+}
+
 TEST_F(TakeoverTest, FreezesHomeNamesUntilTheirNodeReports) {
   acquire_lock(kFailingNode, "@3/held", Mode::EX);
   pause_and_demote_node(600ms);
