@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "protocol/member_barrier.hpp"
 
@@ -13,8 +14,8 @@ namespace interlock {
 // Two renewals fit by default, so a healthy node never waits. See journal/view-lease.md.
 inline constexpr Duration kViewLeasePeriod = std::chrono::milliseconds(100);
 
-// Holds the other answers in their order. If this node has been demoted meanwhile, their receivers
-// ignore them and resend the requests with their ages. Not thread-safe.
+// Holds the other answers in their order. If this node has been demoted meanwhile, it discards
+// them, and the requesters resend the requests with their ages. Not thread-safe.
 class AnswerGate {
  public:
   explicit AnswerGate(NodeContext& context) : context_(context) {}
@@ -43,18 +44,18 @@ class AnswerGate {
   // No answer is held while it is open.
   bool is_open() const { return context_.is_view_lease_valid(); }
   void confirm_view(MonotonicTime time);
-  // The flush markers of the new epoch follow every answer.
+  // Call it before the flush marker of a new epoch, after which a requester resends each lock that
+  // is not bound. The new view may be outdated too, so grants and positions stay held, and their
+  // locks are only bound.
   void install_view();
-  // The view_lease_expiry that confirms the answers which install_view() has sent. The new view may
-  // be outdated too, so this node's requester delivers no grant of this master until then.
-  MonotonicTime get_required_expiry() const { return required_expiry_; }
+  // This node is no longer the master that decided the held answers.
+  void discard_answers() { answers_.clear(); }
 
   // While a closed gate affects requests, the members are asked too, so that a slow disk delays
   // nothing.
   bool needs_barrier() const {
     return !is_open() && !has_barrier_ &&
-           (!answers_.empty() || context_.view_lease_expiry < required_expiry_ ||
-            context_.statistics.request_count != confirmed_request_count_);
+           (!answers_.empty() || context_.statistics.request_count != confirmed_request_count_);
   }
   void start_barrier(MemberBarrier& barrier);
 
@@ -65,13 +66,17 @@ class AnswerGate {
     std::string frames;
   };
 
+  using BoundLocks = std::set<std::pair<MemberId, LockId>>;
+
+  // Returns whether `frame` must precede the flush marker. Otherwise binds any lock that it
+  // answers.
+  bool prepare_flush(MemberId owner, const Frame& frame, BoundLocks& bound_locks);
   void hold_frames(MemberId owner, std::string_view frames);
   void send_answers_before(MonotonicTime time);
 
   NodeContext& context_;
   std::deque<HeldAnswer> answers_;             // Each has a time of at least view_lease_expiry.
   std::uint64_t confirmed_request_count_ = 0;  // This node's, at the latest confirmation.
-  MonotonicTime required_expiry_ = MonotonicTime::min();
   bool has_barrier_ = false;
 };
 

@@ -26,6 +26,7 @@ void Master::reserve_sequences(std::uint64_t sequence) {
 }
 
 void Master::clear() {
+  witness_link_.get_gate().discard_answers();
   resources_.clear();
   queues_.clear();
   values_.clear_all();

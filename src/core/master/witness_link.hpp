@@ -103,7 +103,7 @@ class WitnessLink {
 
   AnswerGate& get_gate() { return gate_; }
 
-  // Sends every waiting answer.
+  // Passes every waiting answer to the gate.
   void install_view();
   // Follows the new shard map. `changed_masters` have begun or ended.
   void update_witnesses(NodeMask changed_masters);

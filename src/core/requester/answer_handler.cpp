@@ -80,7 +80,6 @@ void AnswerHandler::accept_grant(LockIndex lock, GrantKind kind) {
   if (kind != GrantKind::none) {
     // No recall can be answered before the delivery, so a delayed one returns the right at once.
     const bool can_keep_right = context_.is_lease_valid() && !context_.is_demoted() &&
-                                !completer_.awaits_view_lease() &&
                                 !link_.get_publisher().is_request_persistent(lock);
     grants_.set_grant(lock, can_keep_right ? kind : GrantKind::provisional_mode);
   }

@@ -58,12 +58,7 @@ class RequestCompleter {
   void release_lock(LockIndex lock, const ReleaseOptions& options, PoolIndex acknowledgement);
 
   bool can_deliver_grants() const {
-    return !undelivered_grants_.empty() && context_.is_lease_valid() && !awaits_view_lease();
-  }
-  // See AnswerGate::get_required_expiry().
-  void require_view_lease(MonotonicTime expiry) { required_view_lease_expiry_ = expiry; }
-  bool awaits_view_lease() const {
-    return context_.view_lease_expiry < required_view_lease_expiry_;
+    return !undelivered_grants_.empty() && context_.is_lease_valid();
   }
   void deliver_grants();
   // A new master has recorded the lock. If this node was demoted during that restoration,
@@ -102,7 +97,6 @@ class RequestCompleter {
   RequestMonitor monitor_;
   RequestSequences sequences_;
   std::deque<LockId> undelivered_grants_;
-  MonotonicTime required_view_lease_expiry_ = MonotonicTime::min();
   std::vector<FinishedConversion> finished_conversions_;
 };
 

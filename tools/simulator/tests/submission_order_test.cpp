@@ -133,6 +133,47 @@ TEST_F(SubmissionOrderTest, UnawareDemotedMasterDeliversNoGrantInEpochBeforeItsD
   expect_grants_in_order();
 }
 
+// The master learns of another change just before its demotion. Its requester, which may be itself,
+// is demoted and cut off too.
+class EpochBeforeDemotionTest : public SubmissionOrderTest,
+                                public testing::WithParamInterface<std::tuple<NodeId, bool, bool>> {
+};
+
+TEST_P(EpochBeforeDemotionTest, UnconfirmedAnswerGivesNoPrecedence) {
+  const auto [requester, has_holder, has_prefetch] = GetParam();
+  const std::string name = fmt::format("@{}/row", kFailingNode);
+  ClientLock* const holder = has_holder ? &acquire_lock(0, name, Mode::EX) : nullptr;
+  injector_.disconnect_from_disk(2, 280ms);
+  injector_.disconnect_from_disk(kFailingNode, 280ms);
+  injector_.cut_links(0b0010, 0b1100, false, 280ms);
+  injector_.cut_links(0b0001, 0b0100, false, 280ms);
+  cluster_.get_network().hold_link(0, kFailingNode);
+  injector_.demote_node(2);
+  cluster_.wait_until([this] { return get_view().is_demoted(2); });
+  demote_node();
+  submit_request(1, name);
+  cluster_.run_for(kMaxHandoverTime + 5ms);
+  if (has_prefetch) {
+    client_.prefetch_lock(cluster_.get_member(requester), name, Mode::EX);
+  }
+  submit_request(requester, name);
+  cluster_.run_for(5ms);
+  const View& view = cluster_.get_engine(kFailingNode).get_membership().get_view();
+  step_link(0, kFailingNode, [&] { return view.is_demoted(2); });
+  cluster_.run_for(5ms);
+  ASSERT_FALSE(view.is_demoted(kFailingNode));
+  cluster_.get_network().release_link(0, kFailingNode);
+  cluster_.run_for(250ms);
+  if (holder != nullptr) {
+    client_.release_lock(*holder);
+  }
+  expect_grants_in_order();
+}
+
+INSTANTIATE_TEST_SUITE_P(Requesters, EpochBeforeDemotionTest,
+                         testing::Combine(testing::Values(NodeId{2}, kFailingNode), testing::Bool(),
+                                          testing::Bool()));
+
 TEST_F(SubmissionOrderTest, GrantThatAwaitsViewLeaseKeepsNoUpgradeRight) {
   ClientLock& upgraded = acquire_lock(kFailingNode, "@0/upgraded", Mode::PR);
   client_.request_conversion(upgraded, Mode::EX);
