@@ -69,3 +69,10 @@ The median at 100 µs now meets the target (290) in each run. Its p99, 341 to 1,
 
 - A confirmation of an old version that drops a newer copy. The workload confirmed under the lock, so no confirmation was ever late. It now confirms up to 5 ms later.
 - A release that does not wait for its guard. The guard is prefetched with the grant, so the window is rarely open. A scripted test now holds the guard's link.
+
+## The stop that wrote to page blocks
+
+A stopping node woke the threads of its own process by writing to the first word of every block of their segment. Page blocks have no wait word, so that
+overwrote 4 bytes of a page that a thread was copying. The first fix discarded a page whose copy ended after the stop. That answered rightly but kept the data race,
+and ThreadSanitizer reported it in about one leave of 25 under page load. Now the client lists the blocks that have a wait word, and the node wakes only those.
+The same load then passed 75 leaves.

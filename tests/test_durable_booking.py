@@ -18,7 +18,7 @@ def run_bench(arguments):
 
 def run_report(arguments, expected_status=0):
     result = run_bench(f"{arguments} --json")
-    assert result.returncode == expected_status and result.stdout, result
+    assert result.returncode == expected_status and result.stdout, result.stderr
     report = json.loads(result.stdout)
     assert (report["violation_count"] > 0) == (expected_status != 0)
     assert report["audit"]["confirmed_count"] > 0

@@ -138,7 +138,7 @@ ThreadSession& Client::open_session() {
   std::list<SessionLease> new_leases(1);
   SessionLease& lease = new_leases.front();
   lease.entry = &sessions_.borrow_entry(
-      [this] { return ThreadSession{ClientSession(*this, allocate_block())}; });
+      [this] { return ThreadSession{ClientSession(*this, allocate_ring_block())}; });
   lease.client = this;
   lease.owner = weak_from_this();
   thread_leases->splice(thread_leases->end(), new_leases);
@@ -158,7 +158,7 @@ void Client::unshare_sessions() {
 }
 
 Client::QueueBlockEntry& Client::borrow_queue_block() {
-  return queue_blocks_.borrow_entry([this] { return allocate_block(); });
+  return queue_blocks_.borrow_entry([this] { return allocate_ring_block(); });
 }
 
 std::uint32_t Client::allocate_block() {
@@ -170,6 +170,11 @@ std::uint32_t Client::allocate_block() {
     get_segment().get_block<char>(last_block + 1);
   } while (!header_.last_block.compare_exchange_weak(last_block, last_block + 1));
   return last_block + 1;
+}
+
+std::uint32_t Client::allocate_ring_block() {
+  const std::lock_guard lock(channel_->ring_block_mutex);
+  return channel_->ring_blocks.emplace_back(allocate_block());
 }
 
 void Client::ring_doorbell() const { ::eventfd_write(channel_->doorbell.get(), 1); }

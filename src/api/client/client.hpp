@@ -139,6 +139,8 @@ class Client : public std::enable_shared_from_this<Client> {
   QueueBlockEntry& borrow_queue_block();
   // Returns the index of an unused block. Throws std::bad_alloc.
   std::uint32_t allocate_block();
+  // The same for a SessionBlock or a QueueBlock, whose waiter the node wakes when it stops.
+  std::uint32_t allocate_ring_block();
   DataSlotPool& get_data_slots() { return data_slots_; }
   DiskBlockPool& get_disk_blocks() { return disk_blocks_; }
 

@@ -86,7 +86,7 @@ bool ClientSession::poll_until(Condition&& is_ready, const RequestLimit* limit, 
     return false;
   }
   if (!overflow_session_) {
-    overflow_session_ = std::make_unique<ClientSession>(client_, client_.allocate_block());
+    overflow_session_ = std::make_unique<ClientSession>(client_, client_.allocate_ring_block());
   }
   overflow_session_->call_ticket_ = call_ticket_;
   overflow_session_->submit_operation(operation, payload, &kExpiredLimit);

@@ -75,10 +75,6 @@ void finish_grant_slot(Client& client, DataSlotId id, bool is_delivered) {
       std::ranges::copy(get_page_block(client, address, data->page_size),
                         data->page_buffer.begin());
     }
-    // After it has published a stop, the node may write to any block, in order to wake its thread.
-    if (client.is_stopped()) [[unlikely]] {
-      *data = {data->page_buffer};
-    }
   }
   client.get_data_slots().return_slot(id);
 }

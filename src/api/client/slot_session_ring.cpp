@@ -31,7 +31,7 @@ void SlotSessionRing::advance_session() try {
     Client& client = owner_.get_client();
     further_sessions_.reserve(kMaxSessionCount);
     further_sessions_.insert(further_sessions_.begin() + next_index_,
-                             std::make_unique<ClientSession>(client, client.allocate_block()));
+                             std::make_unique<ClientSession>(client, client.allocate_ring_block()));
   }
   current_session_ = &get_next_session();
   next_index_ = (next_index_ + 1) % (further_sessions_.size() + 1);

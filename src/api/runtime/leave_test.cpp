@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "runtime/fault_injection.hpp"
+#include "runtime/handle_access.hpp"
 #include "runtime/testing/attachment.hpp"
 
 namespace interlock {
@@ -151,6 +152,16 @@ TEST_P(LeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
   EXPECT_GT(remaining_count, resource_count / 4);
   skip_to_event(queue, EventType::granted);
   EXPECT_OK(transaction.end({.acknowledge = true}));  // The other leaves then hand nothing over.
+}
+
+// A thread may still copy a page from its block while the node stops.
+TEST_P(LeaveTest, StopWritesToNoPageBlock) {
+  open_cluster(kTestTimeout);
+  detail::Client& client = detail::HandleAccess::get_client(get_client());
+  auto& first_word = client.get_segment().get_block<std::uint32_t>(client.allocate_block());
+  first_word = 0x01020304;
+  EXPECT_OK(nodes_[2].leave());
+  EXPECT_EQ(first_word, 0x01020304);
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, LeaveTest, testing::Bool());

@@ -8,7 +8,9 @@
 #include <sys/eventfd.h>
 
 #include <memory>
+#include <mutex>
 #include <string_view>
+#include <vector>
 
 #include "posix/liveness_word.hpp"
 #include "protocol/validation.hpp"
@@ -195,6 +197,10 @@ struct ClientChannel {
   posix::FileDescriptor doorbell;  // An eventfd that wakes the engine.
   Segment segment;
   ClientHeader& header = segment.get_block<ClientHeader>(0);
+  // The blocks that start with a CompletionRingHeader. A client adds each before it waits on it.
+  // They are not in the segment, so only an embedded node sees them.
+  std::vector<std::uint32_t> ring_blocks;
+  std::mutex ring_block_mutex;
 };
 
 }  // namespace interlock::detail
