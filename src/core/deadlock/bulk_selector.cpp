@@ -19,11 +19,23 @@ BulkSelector::BulkSelector(const WaitForGraph& graph, std::span<const VertexList
     : graph_(graph),
       survivors_(graph, requests),
       is_deferred_(graph.get_table().get_transactions().size()) {
-  candidates_.reserve(requests.size());
+  HugePageVector<std::uint32_t> offsets;
+  offsets.reserve(requests.size() + 1);
+  offsets.push_back(0);
+  awaited_segments_.reserve(requests.size());
   for (const Vertex request : requests) {
-    candidates_.push_back({.request = request,
-                           .transaction_index = graph.get_lock(request).transaction_index,
-                           .awaited_segments = survivors_.get_awaited_segments(request)});
+    graph.visit_awaited_lists(request, [this](Vertex blocker) {
+      awaited_segments_.push_back(survivors_.get_segment(blocker));
+    });
+    offsets.push_back(awaited_segments_.size());
+  }
+  candidates_.reserve(requests.size());
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    candidates_.push_back(
+        {.request = requests[index],
+         .transaction_index = graph.get_lock(requests[index]).transaction_index,
+         .awaited_segments =
+             IndexSpan(awaited_segments_).first(offsets[index + 1]).subspan(offsets[index])});
   }
   group_blockers(components, earlier_victims);
 }
@@ -94,7 +106,7 @@ VertexList BulkSelector::select_victims() {
     });
     for (; prefetched != candidates_.end() && prefetched - end < kBulkPrefetchDistance;
          ++prefetched) {
-      survivors_.prefetch_segments(prefetched->get_awaited_segments());
+      survivors_.prefetch_segments(prefetched->awaited_segments);
       survivors_.prefetch_segments(get_blockers(*prefetched, kTransactionGroup, kPositionGroup));
     }
     decide_transaction({std::exchange(first, end), end});
@@ -111,10 +123,10 @@ VertexList BulkSelector::select_victims() {
 
 bool BulkSelector::try_connect_blockers(const Candidate& candidate, BlockerGroup first) {
   const IndexSpan blockers = get_blockers(candidate, first, kPositionGroup);
-  if (survivors_.has_path(candidate.get_awaited_segments(), blockers)) {
+  if (survivors_.has_path(candidate.awaited_segments, blockers)) {
     return false;
   }
-  survivors_.add_edges(blockers, candidate.get_awaited_segments());
+  survivors_.add_edges(blockers, candidate.awaited_segments);
   return true;
 }
 
@@ -152,7 +164,7 @@ void BulkSelector::decide_transaction(Transaction candidates) {
 // A candidate that has conflicted precedes all that can reach it.
 void BulkSelector::sort_candidates(Transaction candidates) const {
   for (Candidate& candidate : candidates) {
-    candidate.rank = survivors_.get_source_rank(candidate.get_awaited_segments());
+    candidate.rank = survivors_.get_source_rank(candidate.awaited_segments);
     if (candidate.has_conflicted) {
       const IndexSpan blockers = get_blockers(candidate, kModeGroup);
       candidate.rank = std::min(candidate.rank, survivors_.get_target_rank(blockers) - 1);
@@ -175,7 +187,7 @@ bool BulkSelector::is_on_cycle(const Candidate& candidate, Index transaction) {
   const IndexSpan blockers = get_blockers(candidate, kModeGroup, kPositionGroup);
   targets_.assign(blockers.begin(), blockers.end());
   targets_.push_back(transaction);
-  return survivors_.has_path(candidate.get_awaited_segments(), targets_);
+  return survivors_.has_path(candidate.awaited_segments, targets_);
 }
 
 bool BulkSelector::try_add_survivors(Transaction candidates) {
@@ -191,7 +203,7 @@ bool BulkSelector::try_add_survivors(Transaction candidates) {
     candidate.is_conflicting = survivors_.has_path({&transaction, 1}, mode_blockers);
     has_conflict |= candidate.is_conflicting;
     if (!candidate.is_conflicting) {
-      const IndexSpan awaited_segments = candidate.get_awaited_segments();
+      const IndexSpan awaited_segments = candidate.awaited_segments;
       survivors_.add_edges({&transaction, 1}, awaited_segments);
       survivors_.add_edges(mode_blockers, {&transaction, 1});
       survivors_.add_edges(get_blockers(candidate, kPositionGroup), awaited_segments);

@@ -55,11 +55,7 @@ class BulkSelector {
     bool is_conflicting = false;
     bool has_conflicted = false;  // In any attempt.
     std::uint64_t rank = 0;
-    SurvivorGraph::RequestSegments awaited_segments;
-
-    IndexSpan get_awaited_segments() const {
-      return {awaited_segments.data(), awaited_segments.size()};
-    }
+    IndexSpan awaited_segments;  // In awaited_segments_.
   };
 
   using Transaction = std::span<Candidate>;
@@ -83,6 +79,7 @@ class BulkSelector {
   const WaitForGraph& graph_;
   SurvivorGraph survivors_;
   HugePageVector<Candidate> candidates_;
+  HugePageVector<Index> awaited_segments_;
   HugePageVector<Index> blocker_segments_;
   std::vector<bool> is_deferred_;  // By transaction.
   std::vector<Index> targets_;

@@ -32,13 +32,6 @@ SurvivorGraph::Index SurvivorGraph::divide_lists(std::span<const Vertex> request
   return list_numbers_.size();
 }
 
-SurvivorGraph::RequestSegments SurvivorGraph::get_awaited_segments(Vertex request) const {
-  RequestSegments segments;
-  graph_.visit_awaited_lists(request,
-                             [&](Vertex blocker) { segments.push_back(segments_[blocker]); });
-  return segments;
-}
-
 SurvivorGraph::Index SurvivorGraph::find_segment_ahead(Index index) const {
   const Index found = index < segment_count_ ? added_segments_.find_next(index) : index;
   return found == index || list_numbers_[found] == list_numbers_[index] ? found : kNoIndex;

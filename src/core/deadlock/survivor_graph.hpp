@@ -6,8 +6,6 @@
 // segments, and a transaction needs one only if it has several requests. Not thread-safe.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
 #include "deadlock/acyclic_graph.hpp"
 #include "deadlock/sparse_bitset.hpp"
 #include "deadlock/wait_for_graph.hpp"
@@ -18,13 +16,11 @@ class SurvivorGraph {
  public:
   using Index = AcyclicGraph::Index;  // Of a segment or a transaction.
   using IndexSpan = AcyclicGraph::IndexSpan;
-  using RequestSegments = boost::container::small_vector<Index, 2>;
 
   // Only `requests`, and the blockers that they lead to, may be used.
   SurvivorGraph(const WaitForGraph& graph, std::span<const Vertex> requests);
 
   Index get_segment(Vertex blocker) const { return segments_[blocker]; }
-  RequestSegments get_awaited_segments(Vertex request) const;
   // Returns a value that does not descend from `segments` to any segment that reaches them.
   std::uint64_t get_source_rank(IndexSpan segments) const;
   // Returns a lower bound of the source rank of the segments that reach any of `segments`.
