@@ -149,6 +149,22 @@ def test_raises_the_descriptor_limit_and_survives_reaching_it(create_cluster):
     assert cluster.connect(0).run_command("PING") == "PONG"
 
 
+def test_descriptor_table_does_not_grow_with_the_connections(create_cluster):
+    """Each growth blocks the engine's thread for 10 to 30 ms if it attaches a process meanwhile."""
+    cluster = create_cluster(1, TOLERANT_TIMING)
+    cluster.start_disk()
+    cluster.start_node(0, prefix=["prlimit", "--nofile=64:1000"])
+
+    def read_table_size():
+        with open(f"/proc/{cluster.nodes[0].pid}/status") as status_file:
+            return next(line for line in status_file if line.startswith("FDSize:"))
+
+    initial_size = read_table_size()
+    clients = [cluster.connect(0) for _ in range(600)]
+    assert clients[-1].run_command("PING") == "PONG"
+    assert read_table_size() == initial_size
+
+
 def test_accepts_again_after_running_out_of_descriptors(create_cluster):
     cluster = create_cluster(1, TOLERANT_TIMING).start()
     holder = cluster.connect(0)

@@ -7,6 +7,7 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "config/key_file.hpp"
+#include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
 #include "posix/job_thread.hpp"
 #include "posix/priority_booster.hpp"
@@ -163,6 +164,7 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
   if (!listener.is_ok()) {
     return listener.get_status();
   }
+  posix::reserve_descriptor_table(listener->get());
   forget_deleted_disk_state(*config, *node);
   auto runtime =
       std::make_unique<Runtime>(*config, make_engine_config(*config, *node, options),
