@@ -131,7 +131,7 @@ class StallMonitor {
     if (context_.now - failure_start_time_ >= kStallTimeout) {
       has_failed_request_ |= has_new_failed_request;
       if (has_fault || has_failed_request_) {
-        context_.outbox.broadcast(context_.view.nodes & ~silent_nodes, StallNoticeMessage());
+        context_.outbox.broadcast(context_.view.nodes, StallNoticeMessage());
       }
     }
   }

@@ -523,6 +523,19 @@ TEST_F(LateEvictionTest, RefusesRequestThatBoundDelaysTooLong) {
   EXPECT_EQ(writer.outcome, StatusCode::retryable);
 }
 
+// The node hears every member, so it sees no failure itself.
+TEST_F(LateEvictionTest, RefusesQueuedRequestOfNodeThatOnlyReceives) {
+  const std::string name = make_name(0, 1);
+  ClientLock& holder = acquire_lock(1, name, Mode::EX);
+  const ClientLock& waiter = queue_lock(kFailingNode, name, Mode::EX);
+  injector_.cut_links(get_node_bit(kFailingNode), 0b0111, false, 20s);
+  demote_node();
+  cluster_.run_for(9500ms);
+
+  EXPECT_EQ(waiter.outcome, StatusCode::retryable);
+  client_.release_lock(holder);
+}
+
 TEST_F(LateEvictionTest, BreaksDeadlockBesideBoundAndCancelsNoMereWaiter) {
   obtain_delegation(kFailingNode, name_, Mode::PR);
   ClientLock& first = acquire_lock(1, name_, Mode::PR);
