@@ -173,7 +173,10 @@ class Checker {
       const bool may_lose_end = !request->acknowledged_ns &&
                                 request->client->detach_ns < request->end_ns + 20 * kSecondNs &&
                                 request->client->heartbeat_ns < request->end_ns + kSecondNs;
-      if (request->mode >= kPW && may_be_granted && (invalidates_value(*request) || may_lose_end)) {
+      // An attached process can submit a down-conversion before it learns of its node's eviction.
+      const bool ends_after_lease = request->end_ns > request->client->lease_end_ns;
+      if (request->mode >= kPW && may_be_granted &&
+          (invalidates_value(*request) || may_lose_end || ends_after_lease)) {
         invalidations.push_back({request->call_ns, get_latest_end(*request)});
       }
     }
@@ -493,7 +496,8 @@ class Checker {
   void check_order(const EntryList& requests, const EntryList& holds) {
     CheckResult &queue_order = results_["queue_order"],
                 &submission_order = results_["submission_order"];
-    CheckResult& conversion_order = results_["conversion_first"];
+    CheckResult &conversion_order = results_["conversion_first"],
+                &fast_link_order = results_["submission_order_no_slow_link"];
     // For each hold, the end of the latest earlier hold that conflicts with it. The master granted
     // it after that.
     std::vector<int64_t> earliest_grant_times;
@@ -549,6 +553,12 @@ class Checker {
       }
       submission_order.worst_ns = std::max(submission_order.worst_ns, lead_ns);
       record_check(submission_order, lead_ns <= kMaxOvertakingNs, waiter, overtaker);
+      // A slow link can delay the arrival, from which the promise counts, beyond kMaxOvertakingNs.
+      if (!overtaker ||
+          measure_overlap(waiter->client->slow_links, waiter->call_ns, overtaker->call_ns) == 0) {
+        fast_link_order.worst_ns = std::max(fast_link_order.worst_ns, lead_ns);
+        record_check(fast_link_order, lead_ns <= kMaxOvertakingNs, waiter, overtaker);
+      }
     }
   }
 

@@ -146,7 +146,8 @@ class RandomCaller {
       }
     }
     // One poll may only end a grant's wait for the lease, and the next return the outcome.
-    if (count < events.size()) {
+    // A socket's end discards the outcomes that have not been polled.
+    if (count < events.size() && (count == 0 || events[count - 1].type != EventType::fenced)) {
       empty_poll_ns_ = poll_start_ns_;
     }
   }
@@ -172,6 +173,8 @@ class RandomCaller {
     bool may_have_lost_staged_value = false;
     // An up-conversion may have been undone after its grant, which leaves that grant's token.
     bool may_have_higher_token = false;
+    // It has converted from CW to PR, and has both modes until the process's earlier writes end.
+    bool may_have_both_modes = false;
     bool may_lag = false;  // A down-conversion may still wait for disk writes, although it has
                            // reported `granted`.
   };
@@ -375,6 +378,7 @@ class RandomCaller {
           prior->end_ns = get_time_ns();
         }
       }
+      lock.may_have_both_modes = prior && prior->mode == kCW && record->mode == kPR;
       lock.may_lag |= is_unacknowledged;
       lock.may_lag |= prior && (record->flags & kDownConversion) &&
                       get_time_ns() >= (record->withdrawal_ns ? record->withdrawal_ns
@@ -617,8 +621,8 @@ class RandomCaller {
       return;
     }
     for (size_t index = 0; is_blocking && index < locks.size(); ++index) {
-      const auto is_not_later = [&](const std::string& name) { return name <= names[index]; };
-      if (std::ranges::count_if(names, is_not_later) > 1) {
+      // The call requests equal names in the order of their indexes.
+      if (std::ranges::min_element(names) != names.begin() + index) {
         add_flags(locks[index]->first_request, kHasPredecessor);
       }
     }
@@ -879,7 +883,9 @@ class RandomCaller {
         listed_modes |= 1 << int(*details.held_mode);
       }
     }
-    check_model(kOwnLocksListed, listed_modes >> lock.hold->mode & 1, &lock, 1 << lock.hold->mode,
+    const uint64_t expected_modes =
+        1 << lock.hold->mode | (lock.may_have_both_modes ? 1 << kPW : 0);
+    check_model(kOwnLocksListed, (listed_modes & expected_modes) != 0, &lock, expected_modes,
                 listed_modes);
   }
 
