@@ -480,6 +480,8 @@ bool Dispatcher::clean_closed_clients() {
     const std::uint32_t id = client.id;
     context_.recovery_handlers.get_feed(client).remove_client(id);
     has_worked = true;
+    std::erase_if(merged_clients_,
+                  [&](const MergedClient& merged) { return merged.client == &client; });
     connections_[id].reset();
     context_.clients[id].reset();
     free_client_ids_.push_back(id);

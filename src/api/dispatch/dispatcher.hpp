@@ -50,12 +50,13 @@ class Dispatcher final : private RequesterObserver {
   bool run_operations();
   // Repeats that until the embedding process, which must not submit meanwhile, has none left.
   void finish_embedded_operations();
-  // After a stall, these three replace one run_operations(). Between the first and the last, the
-  // second runs the operations of all clients up to the requests that were called at `time`.
+  // After a stall, these three replace run_operations() for the operations that precede the first.
   void begin_merge();
-  void run_operations_before(MonotonicTime time);
-  // Returns whether an operation has run.
-  bool end_merge();
+  // Runs those of all clients up to the requests that were called at `time`. Returns false if the
+  // slice is full before that.
+  bool run_operations_before(MonotonicTime time);
+  // Returns whether an operation has run in the slice.
+  bool end_merge_slice() { return std::exchange(merged_operation_count_, 0) != 0; }
   // Moves the engine's events to their ports.
   void route_events();
   // Returns the routed events that concern the whole node.
@@ -70,6 +71,12 @@ class Dispatcher final : private RequesterObserver {
 
  private:
   struct Connection;
+  // A client that had operations at the latest begin_merge().
+  struct MergedClient {
+    ClientState* client = nullptr;
+    std::uint64_t ticket_end = 0;
+    std::size_t remaining_count = 0;  // Ends the merge even if the client repeats its tickets.
+  };
 
   // Only an attached process keeps its doorbell open, and epoll drops the registration when it
   // closes that. So a handler outlives its client, and the next one with its ID may be polled
@@ -149,8 +156,8 @@ class Dispatcher final : private RequesterObserver {
   std::vector<std::uint32_t> free_client_ids_;
   std::vector<Connection*> polled_connections_;
   std::vector<Connection*> closed_connections_;
-  std::vector<ClientState*> merged_clients_;  // Those that had operations at begin_merge().
-  std::size_t merged_operation_count_ = 0;
+  std::vector<MergedClient> merged_clients_;
+  std::size_t merged_operation_count_ = 0;  // In the current slice.
   std::vector<Connection*> embedded_connections_;
   std::uint64_t record_revision_ = 0;
   LockspaceTable lockspaces_;  // As last applied.

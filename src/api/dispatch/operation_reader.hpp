@@ -60,15 +60,21 @@ class OperationReader {
     return ready_sessions_.empty() ? nullptr : ready_sessions_.front();
   }
 
-  // The call time of the round's next operation: kNever if there is none, and the earliest time
-  // unless it is a request.
-  MonotonicTime get_next_call_time() const {
-    if (ready_sessions_.empty() || ready_sessions_.front()->next_operation.ticket >= ticket_end_) {
+  // The call time of the next operation below `ticket_end`: kNever if there is none, and the
+  // earliest time unless it is a request.
+  MonotonicTime get_next_call_time(std::uint64_t ticket_end) const {
+    if (ready_sessions_.empty() || ready_sessions_.front()->next_operation.ticket >= ticket_end) {
       return kNever;
     }
     const Operation& operation = ready_sessions_.front()->next_operation;
     return operation.is_request() ? std::bit_cast<MonotonicTime>(operation.size)
                                   : MonotonicTime::min();
+  }
+  // Exceeds the tickets of the current round.
+  std::uint64_t get_ticket_end() const { return ticket_end_; }
+  // The operations that fit into the rings of the sessions that have one.
+  std::size_t get_max_round_size() const {
+    return ready_sessions_.size() * (SubmissionRing::kCapacity / sizeof(Operation) + 1);
   }
 
   // By block index; null for a block that is not a known session.

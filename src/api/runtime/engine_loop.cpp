@@ -73,8 +73,9 @@ bool EngineLoop::run_iteration() {
   const MonotonicTime poll_time = posix::read_boot_clock();
   const bool has_stalled = poll_time - std::exchange(iteration_start_time_, start_time) >=
                            transport::kMinInputStallDuration;
-  const bool has_operations =
-      has_stalled ? merge_input(start_time, poll_time) : dispatcher_.run_operations();
+  const bool has_operations = has_stalled || is_merging_ || poller_.has_deferred_input()
+                                  ? merge_input(start_time, poll_time)
+                                  : dispatcher_.run_operations();
   const bool has_input = has_tasks || has_events || has_operations;
   if (!has_input && start_time < deadline_) {
     return false;
@@ -110,12 +111,18 @@ bool EngineLoop::run_iteration() {
 }
 
 [[gnu::noinline]] bool EngineLoop::merge_input(MonotonicTime start_time, MonotonicTime poll_time) {
-  dispatcher_.begin_merge();
+  if (!is_merging_) {
+    dispatcher_.begin_merge();
+    merge_end_time_ = start_time;
+  }
   poller_.set_arrival_callback(std::bind_front(&Dispatcher::run_operations_before, &dispatcher_));
   poller_.dispatch_events(context_.now);
   poller_.set_arrival_callback(nullptr);
-  dispatcher_.run_operations_before(start_time);
-  const bool has_operations = dispatcher_.end_merge();
+  is_merging_ = poller_.has_deferred_input() || !dispatcher_.run_operations_before(merge_end_time_);
+  const bool has_operations = dispatcher_.end_merge_slice();
+  if (is_merging_) {
+    return true;
+  }
   // After a stall within this iteration, the events are incomplete, and the next one merges again.
   const bool are_events_current = poll_time - start_time < transport::kMinInputStallDuration;
   return (are_events_current && prepare_operations() && dispatcher_.run_operations()) ||

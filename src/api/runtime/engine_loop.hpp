@@ -46,8 +46,8 @@ class EngineLoop {
 
   // Returns whether there was input, or a timer was due.
   bool run_iteration();
-  // Runs the collected events and the operations in the order of their arrival. Returns whether
-  // there was an operation.
+  // Runs one slice of the collected events and the operations in the order of their arrival.
+  // Returns whether there was an operation, or another slice must follow.
   bool merge_input(MonotonicTime start_time, MonotonicTime poll_time);
   void publish_membership();
   void handle_request();
@@ -79,6 +79,8 @@ class EngineLoop {
   posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8),
                                         /*max_step=*/std::chrono::microseconds(300)};
   MonotonicTime iteration_start_time_;
+  MonotonicTime merge_end_time_;  // The end of the latest stall.
+  bool is_merging_ = false;       // Input from before merge_end_time_ may remain.
   MonotonicTime idle_start_time_;
   std::optional<MonotonicTime> reply_wait_start_time_;  // Set while a request is pending.
   MonotonicTime session_spin_deadline_;

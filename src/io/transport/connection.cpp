@@ -141,7 +141,7 @@ void Connection::handle_events(MonotonicTime now, std::uint32_t events) {
   }
   if (!is_connected_) {
     finish_connect();
-  } else if ((events & ~EPOLLOUT) != 0) {
+  } else if ((events & ~EPOLLOUT) != 0 && !(receive_channel_ && peek_segment())) {
     receive_input();
   }
   owner_->handle_progress(now, *this);

@@ -71,6 +71,10 @@ class Connection final : public PollHandler {
   std::optional<Segment> peek_segment();
   // Makes one recv() without a readiness event. Returns whether that has added plaintext.
   bool try_read_input();
+  // Whether bytes have arrived that try_read_input() has not returned yet.
+  bool has_unread_input() const {
+    return !has_failed() && receive_channel_ && receive_channel_->has_unread_input();
+  }
   // Appends `segment` to the output. Needs is_authenticated().
   void write_segment(const Segment& segment);
   std::size_t get_output_size() {

@@ -5,15 +5,15 @@
 namespace interlock::transport {
 namespace {
 
-// Bounds the further work of that loop iteration, at 1 MiB.
-constexpr int kMaxReadCountAfterStall = 32;
+// Bounds the work of one loop iteration after a stall, in bytes.
+constexpr std::size_t kMaxMergeSliceSize = 1024 * 1024;
 
 }  // namespace
 
 void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers,
-                                   const Poller& poller) {
+                                   Poller& poller) {
   read_time_ = posix::read_boot_clock();
-  remaining_read_count_ = 0;
+  can_read_ = has_unread_input_ = false;
   const auto list_next_segments = [&] {
     next_segments_.clear();
     for (auto& [member, peer] : peers) {
@@ -26,39 +26,51 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
   list_next_segments();
   // The work after one stall does not count as the next.
   const MonotonicTime stall_time = read_time_ - kMinInputStallDuration;
-  has_stalled_ = std::exchange(start_time_, read_time_) <= stall_time && !has_stalled_ &&
-                 !next_segments_.empty() && find_earliest_segment()->arrival_time <= stall_time;
+  const auto may_have_waited = [&] {
+    const auto has_input = [](const auto& entry) { return entry.second.has_progress(); };
+    // A segment that has not been read completely has no time yet.
+    return std::ranges::count_if(peers, has_input) > std::ssize(next_segments_) ||
+           (!next_segments_.empty() && find_earliest_segment()->arrival_time <= stall_time);
+  };
+  has_stalled_ =
+      std::exchange(start_time_, read_time_) <= stall_time && !has_stalled_ && may_have_waited();
+  if (poller.has_deferred_input()) [[unlikely]] {
+    has_stalled_ = true;
+  } else {
+    merge_end_time_ = read_time_;
+  }
   if (has_stalled_) [[unlikely]] {
-    remaining_read_count_ = kMaxReadCountAfterStall;
+    can_read_ = true;
     list_next_segments();
   }
-  while (!next_segments_.empty()) {
+  for (std::size_t size = 0; !has_unread_input_ && !next_segments_.empty();) {
     const auto earliest = find_earliest_segment();
-    Peer& peer = *earliest->peer;
-    const MonotonicTime arrival_time = earliest->arrival_time;
-    poller.report_arrival(arrival_time);
-    next_segments_.erase(earliest);
-    // The rest of an only peer's input matters until it is newer than the stall.
-    if (next_segments_.empty() && arrival_time > stall_time) {
-      remaining_read_count_ = 0;
+    can_read_ = can_read_ && earliest->arrival_time < merge_end_time_;
+    if ((can_read_ && size >= kMaxMergeSliceSize) || !poller.report_arrival(earliest->arrival_time))
+        [[unlikely]] {
+      break;
     }
-    peer.deliver_next_segment(now);
+    Peer& peer = *earliest->peer;
+    next_segments_.erase(earliest);
+    size += kSegmentHeaderSize + peer.deliver_next_segment(now);
     add_next_segment(peer);
   }
+  poller.set_deferred_input(has_unread_input_ || !next_segments_.empty());
   for (auto& [member, peer] : peers) {
-    peer.finish_input(now);
+    peer.finish_input(now, poller.has_deferred_input());
   }
 }
 
 void InputMerger::add_next_segment(Peer& peer) {
   std::optional<MonotonicTime> arrival_time = peer.estimate_next_arrival(read_time_);
-  for (; !arrival_time && remaining_read_count_ != 0 && peer.try_read_input();
-       --remaining_read_count_) {
+  while (!arrival_time && can_read_ && peer.try_read_input()) {
     read_time_ = posix::read_boot_clock();
     arrival_time = peer.estimate_next_arrival(read_time_);
   }
   if (arrival_time) {
     next_segments_.push_back({*arrival_time, &peer});
+  } else if (can_read_ && peer.has_unread_input()) {
+    has_unread_input_ = true;
   }
 }
 

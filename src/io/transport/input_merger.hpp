@@ -17,8 +17,9 @@ inline constexpr Duration kMinInputStallDuration = std::chrono::milliseconds(5);
 // Not thread-safe.
 class InputMerger {
  public:
-  // Delivers every whole segment that `peers` have read.
-  void deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers, const Poller& poller);
+  // Delivers every whole segment that `peers` have read. After a stall it also reads those that
+  // arrived meanwhile. That can take several calls, between which `poller` has deferred input.
+  void deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& peers, Poller& poller);
 
  private:
   struct NextSegment {
@@ -26,14 +27,16 @@ class InputMerger {
     Peer* peer = nullptr;
   };
 
-  // Reads the socket of `peer` if it has no segment, as far as remaining_read_count_ permits.
+  // Reads the socket of `peer` if it has no segment, while can_read_.
   void add_next_segment(Peer& peer);
 
   std::vector<NextSegment> next_segments_;
-  MonotonicTime read_time_;   // Follows the latest read.
-  MonotonicTime start_time_;  // Of the latest deliver_segments().
-  int remaining_read_count_ = 0;
-  bool has_stalled_ = false;  // Before the latest deliver_segments().
+  MonotonicTime read_time_;       // Follows the latest read.
+  MonotonicTime start_time_;      // Of the latest deliver_segments().
+  MonotonicTime merge_end_time_;  // The segments that arrived before it are read and merged.
+  bool can_read_ = false;
+  bool has_unread_input_ = false;  // Another thread used a socket that may have the next segment.
+  bool has_stalled_ = false;       // Before the latest deliver_segments().
 };
 
 }  // namespace interlock::transport

@@ -104,7 +104,7 @@ std::optional<MonotonicTime> Peer::estimate_next_arrival(MonotonicTime read_time
                             : read_time;
 }
 
-void Peer::deliver_next_segment(MonotonicTime now) {
+std::size_t Peer::deliver_next_segment(MonotonicTime now) {
   const Segment segment = connection_->read_segment().value();
   last_input_time_ = now;
   has_delivered_segment_ = true;
@@ -115,6 +115,7 @@ void Peer::deliver_next_segment(MonotonicTime now) {
   if (!status.is_ok()) [[unlikely]] {
     end_session(status);
   }
+  return segment.payload.size();
 }
 
 bool Peer::try_read_input() {
@@ -122,8 +123,8 @@ bool Peer::try_read_input() {
   return connection_ && connection_->try_read_input();
 }
 
-void Peer::finish_input(MonotonicTime now) {
-  if (std::exchange(has_progress_, false)) {
+void Peer::finish_input(MonotonicTime now, bool has_deferred_input) {
+  if (std::exchange(has_progress_, has_deferred_input)) {
     if (connection_ && connection_->take_partial_input_flag()) {
       report_partial_input(now);
     } else if (has_delivered_segment_) {

@@ -46,12 +46,15 @@ class Peer final : public ConnectionOwner {
   // sent again.
   // Returns nothing unless a whole segment has been read. `read_time` follows the latest read.
   std::optional<MonotonicTime> estimate_next_arrival(MonotonicTime read_time);
-  // Needs a result of estimate_next_arrival().
-  void deliver_next_segment(MonotonicTime now);
+  // Needs a result of estimate_next_arrival(). Returns the size of the payload.
+  std::size_t deliver_next_segment(MonotonicTime now);
   // See Connection::try_read_input().
   bool try_read_input();
+  // Whether the connection has had an event since finish_input().
+  bool has_progress() const { return has_progress_; }
+  bool has_unread_input() const { return connection_ && connection_->has_unread_input(); }
   // Acknowledges the delivered segments, and closes a failed connection.
-  void finish_input(MonotonicTime now);
+  void finish_input(MonotonicTime now, bool has_deferred_input);
 
  private:
   static constexpr std::size_t kMaxAttemptCount = 4;

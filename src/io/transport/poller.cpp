@@ -60,6 +60,9 @@ bool Poller::collect_events() {
     skippable_poll_count_ = count == 0 ? kMaxSkippedPollCount : 0;
   }
   ready_count_ = static_cast<int>(read_ahead_.append_events(ready_events_, count));
+  if (has_deferred_input_ && ready_count_ == 0) [[unlikely]] {
+    ready_events_[ready_count_++] = {};
+  }
   return ready_count_ > 0;
 }
 

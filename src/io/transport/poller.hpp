@@ -42,15 +42,17 @@ class Poller {
   }
 
   // `callback` gets the arrival time of each peer's segment before its delivery, so that the owner
-  // can first handle earlier input of its own. It may be empty.
-  void set_arrival_callback(std::function<void(MonotonicTime)> callback) {
+  // can first handle earlier input of its own. It returns false to defer the segment, if it has
+  // not finished that. It may be empty.
+  void set_arrival_callback(std::function<bool(MonotonicTime)> callback) {
     arrival_callback_ = std::move(callback);
   }
-  void report_arrival(MonotonicTime time) const {
-    if (arrival_callback_) {
-      arrival_callback_(time);
-    }
+  bool report_arrival(MonotonicTime time) const {
+    return !arrival_callback_ || arrival_callback_(time);
   }
+  // Deferred input counts as an event, so the next dispatch calls the dispatch end callback.
+  void set_deferred_input(bool has_deferred_input) { has_deferred_input_ = has_deferred_input; }
+  bool has_deferred_input() const { return has_deferred_input_; }
 
   // Blocks until a descriptor is ready or `deadline` has come, and sometimes returns earlier.
   void wait_until(MonotonicTime deadline) const;
@@ -69,9 +71,10 @@ class Poller {
   posix::FileDescriptor epoll_;
   std::array<epoll_event, 2 * kMaxEpollEventCount> ready_events_{};
   std::function<void(MonotonicTime)> dispatch_end_callback_;
-  std::function<void(MonotonicTime)> arrival_callback_;
+  std::function<bool(MonotonicTime)> arrival_callback_;
   int ready_count_ = 0;
   int skippable_poll_count_ = 0;
+  bool has_deferred_input_ = false;
 };
 
 }  // namespace interlock::transport

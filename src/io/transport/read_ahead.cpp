@@ -1,5 +1,6 @@
 #include "transport/read_ahead.hpp"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -120,6 +121,11 @@ Status ReceiveChannel::read_input(ByteQueue& plaintext) {
   state_ = State::idle;
   plaintext_.move_bytes_to(plaintext);
   return status_;
+}
+
+bool ReceiveChannel::has_unread_input() const {
+  int size = 0;
+  return (ioctl(descriptor_, FIONREAD, &size) == 0 && size != 0) || state_ != State::idle;
 }
 
 void ReceiveChannel::read_ahead() {

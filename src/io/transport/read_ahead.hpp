@@ -66,6 +66,8 @@ class ReceiveChannel {
   // Appends what has been read ahead to `plaintext`, or else the result of one recv(). While the
   // other thread uses the socket it appends nothing, and the handler is called again.
   Status read_input(ByteQueue& plaintext);
+  // Whether the socket or the other thread has bytes for read_input().
+  bool has_unread_input() const;
   // Returns whether bytes have arrived since the last call, and end inside a record.
   bool take_partial_input_flag() {
     return has_partial_input_.exchange(false, std::memory_order_relaxed);

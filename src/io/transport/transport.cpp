@@ -14,7 +14,10 @@ Transport::Transport(TransportConfig config, posix::FileDescriptor listening_soc
   });
 }
 
-Transport::~Transport() { environment_.poller.set_dispatch_end_callback(nullptr); }
+Transport::~Transport() {
+  environment_.poller.set_dispatch_end_callback(nullptr);
+  environment_.poller.set_deferred_input(false);
+}
 
 void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
   environment_.self = self;
