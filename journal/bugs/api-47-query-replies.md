@@ -27,3 +27,5 @@ for each query of the round, and copied a growing result at each doubling.
 locks under one delegation, and the listing and reply of `TXN.ADOPT`.
 
 **Tests.** `tests/regression/api/query_replies_stall_socket.py` and `orphan_list_stalls_socket.py`.
+
+What remains is listed as API-63. `QueryVisitsHoldersInSlices` shows the master's pass, and no test shows the other two steps.

@@ -16,3 +16,5 @@ so it needs a new message, and it helps only if the restart precedes the end of 
 **Effect.** The storage refuses the member's I/O until its next start. No two writers result, since the late command only fences.
 
 **Test.** `tests/regression/operations/suspended_agent_fences_member.py` covers the fixed part.
+
+What remains is listed as OPS-41. That script shows it with `--beside-member`.

@@ -13,3 +13,5 @@ stall limit. If the handler itself is the caller, nothing can end that wait, and
 On another node the adoption still waits, as for any holder, and succeeds once the handler has released. It gets `retryable` after 8.5 s.
 
 **Tests.** `HandlerDoesNotWaitForItsOwnLock`, which failed before, and `OtherNodeAdoptsOnceHandlerHasReleased`.
+
+The wait on another node is listed as REC-64. `OtherNodeDoesNotReachTheStallLimit` shows it.

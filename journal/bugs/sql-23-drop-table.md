@@ -24,3 +24,5 @@ temporary database, so only an earlier one prevents the flush (`test_table_is_dr
 and SQLite has no call that flushes one file. With `secure_delete`, small pages and interleaved tables, the commit changes a part of every stored page. Only half of the disk would
 be a sufficient reserve. A log of partial pages needs another recovery, since a torn home frame has no other copy, and was not attempted. Another
 database can also take the larger reserve. Stock SQLite fails on a full disk too, for its journal. Deleting rows in small batches works.
+
+What remains is listed as SQL-50. `drop_table_fails_on_full_disk.py --secure-delete` shows its first case.

@@ -19,6 +19,8 @@ interlock_add_component(simulator
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
           scenario/fence_schedule.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
+target_compile_definitions(interlock_simulator INTERFACE
+  INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/docs/known-issues.md")
 
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
@@ -47,7 +49,7 @@ interlock_add_test(handover SOURCES tests/handover_test.cpp LIBRARIES interlock_
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
                    tests/orphan_scale_test.cpp
                    tests/retained_adoption_test.cpp tests/last_member_test.cpp
-                   tests/work_bound_test.cpp
+                   tests/step_size_test.cpp tests/work_bound_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(prepared_transaction SHARDS 4
                    SOURCES tests/power_cut_test.cpp tests/prepared_random_test.cpp

@@ -1,23 +1,29 @@
 # case: OPS-18 @race
+# case: OPS-41 --beside-member @race
 """O25: a fence agent on a suspended host fences a node that has started alone meanwhile.
 
 Node 1 is killed. The host of node 0 is suspended while its agent runs: every one of its processes
 gets SIGSTOP. Node 1 starts, and the agent resumes before its supervisors.
+--beside-member: node 2 keeps running, so node 1 joins it.
 --control: those processes are killed instead.
 """
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from harness import run_reproduction, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster
 
+NODE_COUNT = 3 if "--beside-member" in sys.argv else 2
 AGENT_SOURCE = """#!/bin/sh
 cd "$(dirname "$0")"
 eval "$(cat)"
 if [ "$action" = on ]; then rm -f "fenced-$plug"; exit; fi
-if [ "$plug" = 1 ]; then echo $$ > agent.new && mv agent.new agent.pid && kill -STOP $$; fi
+if [ "$plug" = 1 ] && [ ! -e agent.pid ]; then
+  echo $$ > agent.new && mv agent.new agent.pid && kill -STOP $$
+fi
 touch "fenced-$plug"
 """
 
@@ -27,7 +33,7 @@ def read_parent_id(process_id):
 
 
 def start_beside_suspended_agent():
-    with FenceAgentCluster(2, AGENT_SOURCE, fence_timeout_ms=3000) as cluster:
+    with FenceAgentCluster(NODE_COUNT, AGENT_SOURCE, fence_timeout_ms=3000) as cluster:
         cluster.stop_node(1)
         assert wait_until((cluster.directory / "agent.pid").exists, 20)
         process_ids = [int((cluster.directory / "agent.pid").read_text())]

@@ -1,4 +1,5 @@
 // Adoptions that cannot succeed, and the limits that orphans must not use up.
+#include "simulator/tests/known_issues.hpp"
 #include "simulator/tests/prepared_fixture.hpp"
 
 namespace interlock::simulator {
@@ -85,6 +86,16 @@ TEST_F(HandlerOverlapTest, OtherNodeAdoptsOnceHandlerHasReleased) {
   cluster_.end_transaction(0, repair_, /*orphan=*/false);
   cluster_.get_scheduler().run_for(500ms);
   EXPECT_EQ(adoption.status, StatusCode::ok);
+}
+
+// It may fail at once, or wait for the release.
+TEST_F(HandlerOverlapTest, OtherNodeDoesNotReachTheStallLimit) {
+  const PreparedCluster::Outcome& adoption = start_adoption(2);
+  cluster_.get_scheduler().run_for(8s);
+  const bool was_pending = !adoption.status;
+  cluster_.get_scheduler().run_for(2s);
+  expect_bug_only_if_listed("REC-64", was_pending && adoption.status == StatusCode::retryable,
+                            fmt::format("was_pending={} after 8 s", was_pending));
 }
 
 // REC-38. Each provisional member adopts a lock, so its departure needs a recovery too.

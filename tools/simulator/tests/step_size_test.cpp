@@ -1,0 +1,105 @@
+// The size of an engine's steps when many locks share one resource, measured by their output.
+#include "simulator/cluster/simulated_cluster.hpp"
+#include "simulator/tests/known_issues.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+// The parameter is whether all locks are on one resource. The other case is the control.
+class StepSizeTest : public testing::TestWithParam<bool>, private ClusterObserver {
+ protected:
+  static constexpr std::int64_t kRangeCount = 8192;
+  // A message needs at least 8 bytes for each lock.
+  static constexpr std::size_t kMaxStepByteCount = 4 * kRangeCount;
+  static constexpr NodeId kOwner = 1;
+  static constexpr NodeId kMaster = 2;
+
+  StepSizeTest() {
+    cluster_.add_observer(*this);
+    cluster_.start_cluster();
+    for (std::int64_t key = 0; key < kRangeCount; ++key) {
+      request_range(kOwner, key);
+    }
+    wait_for_grants(kRangeCount);
+    cluster_.get_scheduler().run_for(100ms);
+    max_step_byte_count_ = 0;
+  }
+
+  static std::string make_name(std::int64_t key) {
+    return fmt::format("@{}/table/{}", kMaster, GetParam() ? 0 : key);
+  }
+
+  void request_range(NodeId node, std::int64_t key) {
+    const std::string name = make_name(key);
+    const EncodedRange range = *encode_range(make_integer_range(key, key + 1));
+    const auto request = [&](Engine& engine) {
+      return engine.request_lock(
+          {.name = name, .mode = Mode::EX, .target = {.queue = 1}, .range = range.get_view()});
+    };
+    EXPECT_TRUE(cluster_.call_engine(node, request).is_ok());
+  }
+
+  void wait_until(const std::function<bool()>& condition) {
+    EXPECT_TRUE(cluster_.get_scheduler().run_until(condition, 10s));
+  }
+  void wait_for_grants(std::int64_t count) {
+    wait_until([&] { return grant_count_ == count; });
+  }
+
+  void verify_step_size(std::string_view bug_id) const {
+    if (GetParam()) {
+      expect_bug_only_if_listed(bug_id, max_step_byte_count_ > kMaxStepByteCount,
+                                fmt::format("max_step_byte_count={}", max_step_byte_count_));
+    } else {
+      EXPECT_LE(max_step_byte_count_, kMaxStepByteCount);
+    }
+  }
+
+  SimulatedCluster cluster_{{.node_count = 4, .engine = {.slice_size = 16}}};
+
+ private:
+  void handle_event(NodeId /*node*/, const EngineEvent& event) override {
+    grant_count_ += event.event.type == EventType::granted ? 1 : 0;
+  }
+  void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view bytes) override {
+    max_step_byte_count_ = std::max(max_step_byte_count_, bytes.size());
+  }
+
+  std::int64_t grant_count_ = 0;
+  std::size_t max_step_byte_count_ = 0;
+};
+
+TEST_P(StepSizeTest, TakeoverRestoresLocksInSlices) {
+  cluster_.crash_node(kMaster, /*refuses_connections=*/true);
+  request_range(0, kRangeCount);
+  wait_for_grants(kRangeCount + 1);
+  wait_until([this] { return cluster_.is_converged(); });
+  verify_step_size("NODE-50");
+}
+
+TEST_P(StepSizeTest, HandoverMovesLocksInSlices) {
+  const auto begin_handover = [](Engine& engine) {
+    engine.begin_handover();
+    return Status();
+  };
+  EXPECT_TRUE(cluster_.call_engine(kMaster, begin_handover).is_ok());
+  wait_until([this] { return !cluster_.get_engine(kMaster).get_handover_progress(); });
+  verify_step_size("NODE-50");
+}
+
+TEST_P(StepSizeTest, QueryVisitsHoldersInSlices) {
+  std::optional<StatusCode> status;
+  const auto start_query = [&](Engine& engine) {
+    return engine.start_query({LockQueryType::resource, {make_name(0)}},
+                              std::make_shared<EncodedList<LockDetails>>(),
+                              [&](StatusCode code) { status = code; });
+  };
+  EXPECT_TRUE(cluster_.call_engine(0, start_query).is_ok());
+  wait_until([&] { return status == StatusCode::ok; });
+  verify_step_size("API-63");
+}
+
+INSTANTIATE_TEST_SUITE_P(OnOneResource, StepSizeTest, testing::Bool());
+
+}  // namespace
+}  // namespace interlock::simulator
