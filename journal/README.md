@@ -181,6 +181,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The `national` workload, and a longer round trip](national-workload.md) | Record |
 | [The steady state of `national`](national-steady-state.md) | Record |
 | [`national` at full size](national-at-size.md) | Record |
+| [Where the time goes: `national` on 16 machines](where-the-time-goes.md) | Record |
 | [Slow runs without a fault](slow-runs-without-fault.md) | Record |
 | [Measurements of commit abe284a](measurements-abe284a.md) | Record |
 | [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |
