@@ -404,6 +404,38 @@ def test_hosts_restart_in_turn(config_file):
     assert "a leave and then a restart" in finish_bench(host, expected_status=2)
 
 
+def test_hosts_kill_and_pause_themselves(config_file):
+    arguments = f"--workload ticketing {SMALL_LOAD} --duration 4 --config {config_file} --json"
+    faults = "--fault pause:1@0.5 --fault resume:1@0.8 --fault kill:2@3"
+    start_time = time.time()
+    hosts = [
+        start_bench(f"{arguments} {faults} --id {node}",
+                    env=os.environ | {"TMPDIR": str(config_file.parent)})
+        for node in range(3)
+    ]
+    finish_bench(hosts[2], expected_status=-signal.SIGKILL)
+    reports = [json.loads(finish_bench(host)) for host in hosts[:2]]
+    local_reports = [report["local"] for report in reports]
+    for report, local in zip(reports, local_reports):
+        assert (report["missing_nodes"], report["violation_count"]) == ([2], 0)
+        assert report["committed_count"] == sum(each["committed_count"] for each in local_reports)
+        assert start_time < local["window_start_unix_s"] < time.time() - 4
+    # The timeline's intervals are 100 ms, and the pause covers these two.
+    assert [each["commits_per_s"] for each in local_reports[1]["timeline"][6:8]] == [0, 0]
+
+
+@pytest.mark.parametrize("faults, expected", [
+    ("--fault pause:1@1", "a pause and then a later resume"),
+    ("--fault pause:1@1 --fault resume:1@1", "a pause and then a later resume"),
+    ("--fault kill:1@1 --fault restart:1@2", "a final kill"),
+    ("--fault isolate:1@1", "a final kill"),
+    ("--fault kill:1@1 --session-model socket", "an embedded node"),
+])
+def test_hosts_refuse_faults_that_need_a_coordinator(config_file, faults, expected):
+    host = start_bench(f"--workload ticketing {SMALL_LOAD} --config {config_file} --id 0 {faults}")
+    assert expected in finish_bench(host, expected_status=2)
+
+
 def test_hosts_with_different_options_are_refused(config_file):
     arguments = f"--workload ticketing {SMALL_LOAD} --config {config_file}"
     hosts = [start_bench(f"{arguments} --id {node} --seed {node // 2}") for node in range(3)]

@@ -15,8 +15,8 @@ interlock_add_component(bench
           sessions/api_client.cpp sessions/blocking_session.cpp sessions/dispatcher.cpp
           sessions/executor.cpp sessions/session_memory.cpp sessions/session_pool.cpp
           sessions/session_processes.cpp sessions/socket_client.cpp sessions/worker_group.cpp
-          slow_faults.cpp text_report.cpp usage_sampler.cpp worker.cpp workloads/arrivals.cpp
-          workloads/contention.cpp
+          signal_timers.cpp slow_faults.cpp text_report.cpp usage_sampler.cpp worker.cpp
+          workloads/arrivals.cpp workloads/contention.cpp
           workloads/deadlocks.cpp workloads/hot_table.cpp workloads/large_deadlocks.cpp
           workloads/name_encoding.cpp workloads/national.cpp workloads/probes.cpp
           workloads/journeys.cpp workloads/resident_locks.cpp

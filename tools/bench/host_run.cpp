@@ -1,6 +1,7 @@
 // One host's part of a run across hosts. Every host ends with the results of all.
 #include <malloc.h>
 
+#include "bench/clock.hpp"
 #include "bench/failure.hpp"
 #include "bench/outcome.hpp"
 #include "bench/worker.hpp"
@@ -15,15 +16,17 @@ Outcome run_across_hosts(const Plan& plan) {
 
   Outcome outcome;
   outcome.findings = check_run_history(plan, state->origin);
-  const auto own_results = std::make_unique<Results>();
-  state->merge_node_results(plan.options.local_node, plan.worker_count, *own_results);
-  outcome.local_lock_time = own_results->get_category(Category::main).lock_time;
+  outcome.window_start_time =
+      std::chrono::system_clock::now() + (state->origin.load() + plan.window_start - read_clock());
+  outcome.local_results = std::make_unique<Results>();
+  Results& own_results = *outcome.local_results;
+  state->merge_node_results(plan.options.local_node, plan.worker_count, own_results);
   if (outcome.findings) {
-    own_results->violation_count = outcome.findings->report.violation_count;
-    own_results->eviction_count = outcome.findings->report.eviction_count;
+    own_results.violation_count = outcome.findings->report.violation_count;
+    own_results.eviction_count = outcome.findings->report.eviction_count;
   }
   const std::vector<std::string> encodings =
-      worker.exchange_values(ExchangeStep::results, encode_results(*own_results));
+      worker.exchange_values(ExchangeStep::results, encode_results(own_results));
   // A node's results are readable only until it leaves.
   worker.exchange_values(ExchangeStep::finished);
   worker.leave_cluster();

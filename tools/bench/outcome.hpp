@@ -26,8 +26,11 @@ struct Outcome {
   // Null for the none backend, which excludes nobody.
   std::unique_ptr<HistoryFindings> findings;
   std::vector<FaultOutcome> faults;
-  std::vector<NodeId> missing_nodes;  // Across hosts: the nodes that delivered no results.
-  Histogram local_lock_time;          // Across hosts: of this host's main transactions.
+
+  // Across hosts.
+  std::vector<NodeId> missing_nodes;  // Those that delivered no results.
+  std::unique_ptr<Results> local_results;
+  std::chrono::system_clock::time_point window_start_time;  // By this host's clock.
 };
 
 // Checks the plan's history directory. `origin` is the start of the load. Throws Failure.

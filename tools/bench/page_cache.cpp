@@ -10,7 +10,6 @@
 namespace interlock::bench {
 namespace {
 
-constexpr std::size_t kMaxLoadingCount = 256;
 // Per loop iteration: lock numbers examined, and conversions back.
 constexpr std::uint32_t kMaxScanCount = 1024;
 constexpr int kMaxReuseCount = 64;
@@ -81,7 +80,7 @@ void PageCache::run_cache() {
 
 MonotonicTime PageCache::get_next_deadline() const {
   const bool can_load = next_lock_number_ < get_cached_lock_count(plan_) &&
-                        entries_.size() - held_count_ < kMaxLoadingCount;
+                        entries_.size() - held_count_ < plan_.get_preload_window();
   return std::min(can_load ? next_load_time_ : kNever,
                   reuses_.empty() ? kNever : reuses_.front().time);
 }
@@ -128,7 +127,7 @@ void PageCache::load_entries() {
   const NodeId node_id = node_.get_incarnation().node;
   for (const std::uint32_t end = std::min(next_lock_number_ + kMaxScanCount, lock_count);
        next_lock_number_ < end && next_load_time_ <= now_ && !is_fenced_ &&
-       entries_.size() - held_count_ < kMaxLoadingCount;
+       entries_.size() - held_count_ < plan_.get_preload_window();
        ++next_lock_number_) {
     if (get_cached_page(plan_, next_lock_number_).node == node_id) {
       next_load_time_ = std::max(next_load_time_, now_ - 1ms) + load_interval_;

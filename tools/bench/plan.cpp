@@ -216,18 +216,35 @@ void plan_phases(Plan& plan) {
   }
 }
 
-// Across hosts there is no coordinator, and a node can only leave and rejoin by itself.
+bool is_undone_by(const Fault& fault, const Fault& next) {
+  return (fault.action == FaultAction::leave && next.action == FaultAction::restart) ||
+         (fault.action == FaultAction::pause && next.action == FaultAction::resume &&
+          next.offset > fault.offset);
+}
+
+// Across hosts there is no coordinator, so only the faults that a host can apply to itself exist.
 void validate_host_faults(const Plan& plan) {
-  NodeMask departed_nodes = 0;
-  bool is_valid = true;
-  for (const Fault& fault : plan.faults) {
-    const bool is_leave = fault.action == FaultAction::leave;
-    is_valid &= (is_leave || fault.action == FaultAction::restart) && !fault.is_on_master &&
-                (departed_nodes & fault.nodes) == (is_leave ? 0 : fault.nodes);
-    departed_nodes ^= fault.nodes;
+  constexpr std::string_view kRule =
+      "with --config, a node's faults are a leave and then a restart, a pause and then a later "
+      "resume, or a final kill";
+  for (NodeId node = 0; node < plan.node_count; ++node) {
+    const Fault* open_fault = nullptr;  // The node's previous fault, unless that undid another.
+    for (const Fault& fault : plan.faults) {
+      require_usage(!fault.is_on_master, "{}, and name it by its ID", kRule);
+      if ((fault.nodes & get_node_bit(node)) == 0) {
+        continue;
+      }
+      const bool is_signal =
+          fault.action == FaultAction::kill || fault.action == FaultAction::pause;
+      require_usage(!is_signal || !plan.has_session_processes(),
+                    "with --config, a kill or pause needs a session model with an embedded node");
+      require_usage(open_fault == nullptr ? is_signal || fault.action == FaultAction::leave
+                                          : is_undone_by(*open_fault, fault),
+                    "{}", kRule);
+      open_fault = open_fault == nullptr ? &fault : nullptr;
+    }
+    require_usage(open_fault == nullptr || open_fault->action == FaultAction::kill, "{}", kRule);
   }
-  require_usage(is_valid && departed_nodes == 0,
-                "faults need a local cluster, without --config, except a leave and then a restart");
 }
 
 void plan_faults(Plan& plan) {
@@ -362,8 +379,9 @@ Plan make_plan(const Options& options, const std::filesystem::path& work_directo
   require_usage(!options.acquires_all || (options.workload == WorkloadKind::ticketing &&
                                           options.session_model == SessionModel::queue),
                 "--acquire-all needs ticketing and the session model queue");
-  require_usage(options.region_count == 1 || has_seats(options.workload),
-                "--regions needs ticketing, or a workload that extends it");
+  require_usage(options.region_count == 1 || has_seats(options.workload) ||
+                    options.workload == WorkloadKind::national,
+                "--regions needs ticketing, a workload that extends it, or national");
   plan.name_encoding = options.name_encoding.value_or(
       options.workload == WorkloadKind::national ? NameEncoding::hashed : NameEncoding::text);
   if (plan.is_trace()) {

@@ -52,6 +52,9 @@ struct Plan {
   std::uint32_t get_sessions_per_node(std::uint32_t active_node_count) const {
     return (session_count - 1) / active_node_count + 1;
   }
+  // The requests for resident locks that a node keeps in flight. Round trips between hosts are
+  // longer, so there the count grows with the masters, and stays below each one's request window.
+  std::uint32_t get_preload_window() const { return 256 * (is_across_hosts() ? node_count : 1); }
   Duration get_work_time() const { return std::chrono::microseconds(options.work_us); }
   Duration get_added_round_trip() const { return std::chrono::microseconds(options.round_trip_us); }
   // Whether a PageCache holds the resident locks. The other backends have no notices.

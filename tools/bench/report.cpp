@@ -335,6 +335,15 @@ json describe_category(const CategoryResults& results) {
           {"transaction_lock_time_us", summarize_histogram(results.lock_time, 1us)}};
 }
 
+json describe_local_host(const Plan& plan, const Outcome& outcome) {
+  json report = {
+      {"window_start_unix_s", express_duration(outcome.window_start_time.time_since_epoch(), 1s)}};
+  add_load(report, plan, *outcome.local_results);
+  add_timeline(report, plan, *outcome.local_results);
+  report.erase("failed_node_transaction_count");  // A trace's is known only for the cluster.
+  return report;
+}
+
 }  // namespace
 
 json summarize_histogram(const Histogram& histogram, Duration unit) {
@@ -377,7 +386,8 @@ json make_report(const Plan& plan, const Outcome& outcome) {
   }
   if (plan.is_across_hosts()) {
     report["missing_nodes"] = outcome.missing_nodes;
-    report["local_lock_time_us"] = summarize_histogram(outcome.local_lock_time, 1us);
+    report["local"] = describe_local_host(plan, outcome);
+    report["local_lock_time_us"] = report["local"]["transaction_lock_time_us"];
   }
   return report;
 }

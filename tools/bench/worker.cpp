@@ -10,6 +10,7 @@
 #include "bench/failure.hpp"
 #include "bench/interruption.hpp"
 #include "bench/sessions/executor.hpp"
+#include "bench/signal_timers.hpp"
 #include "bench/workloads/name_encoding.hpp"
 #include "bench/workloads/workloads.hpp"
 #include "cluster/local_cluster.hpp"
@@ -65,9 +66,13 @@ Worker::Worker(const Plan& plan, NodeId node, const SharedRunState& state)
 
 void Worker::run_node() {
   ::prctl(PR_SET_TIMERSLACK, 1);  // By default a sleep overshoots by 50 microseconds.
+  std::optional<SignalTimers> signal_timers;
   while (join_cluster()) {
     if (control_.run_count == 0) {
       prepare_load();
+      if (plan_.is_across_hosts()) {
+        signal_timers.emplace(plan_, node_id_, state_.origin);
+      }
     } else {
       start_blocking_sessions();
       if (plan_.has_page_cache()) {

@@ -37,13 +37,17 @@ class NationalGenerator {
       : seed_(context.plan.options.seed),
         origin_(context.origin),
         train_count_(context.plan.resource_count / kCachedLocksPerTrain),
-        ranks_(train_count_, kRankZipfExponent),
+        region_count_(context.plan.options.region_count),
+        ranks_(train_count_ / region_count_, kRankZipfExponent),
         unique_number_(context.get_first_unique_number()) {}
 
   void operator()(Script& script, Random& random) {
     const auto period = static_cast<std::uint64_t>((script.start_time - origin_) / kHotTrainPeriod);
     const std::uint64_t hottest_train = Random{seed_, period}.draw_index(train_count_);
-    const std::uint64_t train = (hottest_train + ranks_.draw_index(random)) % train_count_;
+    // The regions' trains are interleaved, and transactions go to the regions in turn.
+    region_ = (region_ + 1) % region_count_;
+    const std::uint64_t train =
+        (hottest_train + ranks_.draw_index(random) * region_count_ + region_) % train_count_;
     if (random.draw_fraction() < kBookingFraction) {
       add_booking(script, train, random);
     } else {
@@ -117,7 +121,9 @@ class NationalGenerator {
   std::uint64_t seed_;
   MonotonicTime origin_;
   std::uint64_t train_count_;
-  ZipfDistribution ranks_;
+  std::uint64_t region_count_;
+  std::uint64_t region_ = 0;
+  ZipfDistribution ranks_;  // Of the trains in one region.
   std::uint64_t unique_number_;
 };
 

@@ -77,6 +77,21 @@ TEST(NationalTest, OffersRateAndMovesHottestTrain) {
   EXPECT_EQ(hottest_names.size(), 2U);
 }
 
+TEST(NationalTest, RegionsDivideLoadOfHottestTrain) {
+  Plan plan = make_national_plan();
+  plan.options.region_count = 4;
+  plan.window_end = plan.load_end = 2s;
+  std::map<std::string, int> booking_counts;
+  visit_national_scripts(plan, [&](const Script& script) {
+    if (const Step& last = script.steps[script.steps.size() - 2]; last.mode == Mode::EX) {
+      ++booking_counts[std::string(script.get_name(last))];
+    }
+  });
+  // One region would give its hottest train about 400 bookings. Each of 4 gives it about 115.
+  EXPECT_EQ(std::ranges::count_if(booking_counts, [](auto& each) { return each.second > 85; }), 4);
+  EXPECT_TRUE(std::ranges::all_of(booking_counts, [](auto& each) { return each.second < 160; }));
+}
+
 TEST(NationalTest, ConflictFreeStepsConflictWithNoLock) {
   Plan plan = make_national_plan();
   plan.resource_count = kCachedLocksPerTrain;

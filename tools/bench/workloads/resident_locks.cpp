@@ -9,7 +9,6 @@
 namespace interlock::bench {
 namespace {
 
-constexpr std::uint32_t kMaxPendingCount = 256;
 // Seats that one call examines.
 constexpr std::uint64_t kMaxScanCount = 1024;
 // Longer than the usual recovery, and than a quick restart.
@@ -38,7 +37,7 @@ class ResidentSource final : public Source {
   MonotonicTime get_next_start() const override {
     const bool has_work = cursor_ < seat_count_ || !failed_seats_.empty();
     const bool is_active = (active_nodes_ & get_node_bit(context_.node)) != 0;
-    return has_work && is_active && pending_count_ < kMaxPendingCount &&
+    return has_work && is_active && pending_count_ < context_.plan.get_preload_window() &&
                    next_start_ < context_.end_time
                ? next_start_
                : kNever;
