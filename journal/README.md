@@ -17,20 +17,28 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Compatible requests are granted on arrival](compatible-requests.md) | In force |
 | [Read-ahead for scans](read-ahead.md) | Removed; `prefetch_lock` remains |
 | [Taking a conversion back](withdrawn-conversions.md) | In force |
-| [Savepoints](savepoints.md) | In force |
-| [Fencing tokens](fencing-tokens.md) | In force |
-| [The holders and waiters of one resource](resource-query.md) | In force |
-| [One rule for value blocks](value-rule.md) | In force |
-| [A page travels with its lock](page-transfer.md) | In force |
-| [Commit numbers](commit-numbers.md) | In force |
-| [Lasting invalidation](lasting-invalidation.md) | Replaced by [One rule for value blocks](value-rule.md) |
-| [Value blocks in a graceful leave](value-handover.md) | Replaced by [One rule for value blocks](value-rule.md) |
-| [Value blocks through a wrong demotion](values-through-demotion.md) | Replaced by [One rule for value blocks](value-rule.md) |
 | [The structure of the requester](requester-structure.md) | In force |
 | [Memory layout](memory-layout.md) | Record sizes superseded by the next entry |
 | [200 bytes per lock, and steps that do not grow](bytes-per-lock.md) | In force |
 | [Returning memory after a burst](memory-return.md) | In force |
 | [Operations that grow with their input](slicing.md) | In force |
+
+## Features on top of plain locks
+
+| Entry | Status |
+|---|---|
+| [Savepoints](savepoints.md) | In force |
+| [Fencing tokens](fencing-tokens.md) | In force |
+| [The holders and waiters of one resource](resource-query.md) | In force |
+| [Range locks](range-locks.md) | In force |
+| [Lockspaces](lockspaces.md) | In force |
+| [A lockspace's fair share](lockspace-fair-share.md) | In force |
+| [A page travels with its lock](page-transfer.md) | In force |
+| [Commit numbers](commit-numbers.md) | In force |
+| [One rule for value blocks](value-rule.md) | In force |
+| [Lasting invalidation](lasting-invalidation.md) | Replaced by [One rule for value blocks](value-rule.md) |
+| [Value blocks in a graceful leave](value-handover.md) | Replaced by [One rule for value blocks](value-rule.md) |
+| [Value blocks through a wrong demotion](values-through-demotion.md) | Replaced by [One rule for value blocks](value-rule.md) |
 
 ## Deadlocks
 
@@ -52,9 +60,6 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | Entry | Status |
 |---|---|
 | [Admission](admission.md) | In force |
-| [Range locks](range-locks.md) | In force |
-| [Lockspaces](lockspaces.md) | In force |
-| [A lockspace's fair share](lockspace-fair-share.md) | In force |
 | [Where admission loses, and why](admission-losses.md) | Record |
 | [Admission on two workloads that it was not designed for](admission-unseen-workloads.md) | Record |
 | [Load control](load-control.md) | Replaced by [Admission](admission.md) |
@@ -126,6 +131,11 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
 | [Batching](batching.md) | In force |
 | [The hops of a request and of a handoff](direct-grants.md) | In force |
+
+## Upgrades
+
+| Entry | Status |
+|---|---|
 | [Extensible encodings](versions.md) | In force; [later](protocol-versions.md), each message and field got a version |
 | [Versions of messages and fields](protocol-versions.md) | In force |
 | [The first rolling upgrade](rolling-upgrade.md) | In force |
