@@ -255,6 +255,17 @@ def create_fault(kind, start, end, evictable=()):
     return {"kind": kind, "start": start, "end": end, "killed": [], "evictable": evictable}
 
 
+@pytest.mark.parametrize("other_number, is_violation", [(1, False), (2, True)])
+def test_fence_without_reason_needs_a_leave_of_its_incarnation(tmp_path, other_number,
+                                                               is_violation):
+    (tmp_path / "other.history").write_text(
+        f"origin 0\nstarted 0 0\njoined 1 0 {other_number}\n"
+        "fenced 10000000 this node left the cluster\n")
+    fault = {"kind": "leave", "start": 9, "end": 11, "killed": [0], "evictable": []}
+    violations = check_histories(tmp_path, [["fenced 10000000 FENCED"]], faults=[fault])
+    assert ("no_unexplained_exit" in violations) == is_violation
+
+
 @pytest.mark.parametrize("fault_start, is_violation", [(9, False), (49, True)])
 def test_stall_after_a_fence_does_not_change_its_time(tmp_path, fault_start, is_violation):
     fault = create_fault("pause", fault_start, fault_start + 2, [0])

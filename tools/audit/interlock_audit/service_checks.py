@@ -42,8 +42,11 @@ def check_admission(report: Report) -> None:
 def is_ending_explained(report: Report, incarnation: Incarnation) -> bool:
     end = incarnation.get_unix_time(incarnation.end)
     # An attached client also gets `fenced` when its node's process dies or leaves.
-    is_fenced = incarnation.ending == "fenced" and not any(
-        reason in incarnation.reason for reason in (NODE_EXIT_REASON, *NODE_LEAVE_REASONS))
+    # The socket gives no reason, so another client of the same incarnation proves its leave.
+    has_left = any(reason in other.reason for reason in NODE_LEAVE_REASONS
+                   for other in report.run.incarnations if other.number == incarnation.number)
+    is_fenced = (incarnation.ending == "fenced" and not has_left
+                 and NODE_EXIT_REASON not in incarnation.reason)
     # A killed client loses its last records, so its history can end before the fault starts.
     return incarnation.ending == "left" or any(
         incarnation.node in (fault.evictable if is_fenced else fault.killed)
