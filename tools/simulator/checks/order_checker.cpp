@@ -84,7 +84,8 @@ class OrderChecker : public Checker {
       const Member& master = entry.second;
       return (&master == lock.owner ||
               (lock.owner->is_demoted && lock.masters.contains(master.id))) &&
-             request.epoch < master.demotion_epoch &&
+             request.epoch < master.demotion_epoch && earlier.queued &&
+             earlier.queued->time >= master.demotion_time &&
              request.submitted.time <=
                  master.demotion_time + model_.get_max_true_duration(kMaxHandoverTime);
     };
