@@ -346,8 +346,12 @@ class Checker {
           has_overlap(recovery_intervals_, request->call_ns, answer_ns)) {
         continue;
       }
-      // A conversion that waits for a rebuild may get `queued` because of its own held mode.
-      bool has_blocker = request->queued_ns && request->has_flag(kConversion) &&
+      // In a rebuild, a conversion may get `queued` because of its own held mode, and a request of
+      // a demoted master because of the witness record of its own void grant.
+      const Client& client = *request->client;
+      const bool is_impaired = has_overlap(client.impairments, request->call_ns, answer_ns) ||
+                               measure_overlap(client.slow_links, request->call_ns, answer_ns) != 0;
+      bool has_blocker = request->queued_ns && (request->has_flag(kConversion) || is_impaired) &&
                          has_overlap(rebuild_intervals_, request->call_ns, answer_ns);
       for (int mode = kCR; mode <= kEX; ++mode) {
         has_blocker |=

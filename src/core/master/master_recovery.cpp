@@ -26,7 +26,7 @@ void Master::reserve_sequences(std::uint64_t sequence) {
 }
 
 void Master::clear() {
-  witness_link_.get_gate().discard_answers();
+  witness_link_.clear();
   resources_.clear();
   queues_.clear();
   values_.clear_all();
@@ -258,7 +258,12 @@ bool Master::end_replaced_lock(PoolIndex guard, const Adoption& adoption, Mode m
   const MasterLock& record = queues_.get_lock(lock);
   const bool is_replaced = record.resource == queues_.get_lock(guard).resource &&
                            record.held_mode == mode && record.request == 0 && !record.is_revocable;
-  if (is_replaced) {
+  if (is_replaced && record.owner == context_.self) {
+    // The keeper restores the guard only once it has the grant, and the lock's release follows
+    // that. Until then, only the witness can keep the orphan in force through this node's failure.
+    witness_link_.pin_record(lock);
+    queues_.set_held_mode(resources_[record.resource].queues, lock, Mode::NL);
+  } else if (is_replaced) {
     destroy_lock(lock);
   }
   return is_replaced;

@@ -1,7 +1,6 @@
 #include "master/witness_link.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "base/sparse_scan.hpp"
 
@@ -18,6 +17,9 @@ std::optional<NodeId> WitnessLink::find_witness(PoolIndex resource) const {
 }
 
 WitnessRecord WitnessLink::make_witness_record(PoolIndex lock) const {
+  if (!pinned_records_.empty() && pinned_records_.contains(lock)) [[unlikely]] {
+    return pinned_records_.at(lock);
+  }
   const MasterLock& record = queues_.get_lock(lock);
   const ModeRequest request =
       record.request != 0 ? queues_.get_requests()[record.request].request : ModeRequest();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "master/answer_gate.hpp"
@@ -70,7 +71,12 @@ class WitnessLink {
       send_record(lock, {}, true);
     }
   }
+  // Until report_release(), the record of this node's `lock` stays as it is now.
+  void pin_record(PoolIndex lock) { pinned_records_.emplace(lock, make_witness_record(lock)); }
   void report_release(MasterLockIndex lock) {
+    if (!pinned_records_.empty()) [[unlikely]] {
+      pinned_records_.erase(lock);
+    }
     const MasterLock& record = queues_.get_lock(lock);
     if (record.is_witnessed) {
       record.owner == context_.self
@@ -105,6 +111,11 @@ class WitnessLink {
 
   // Passes every waiting answer to the gate.
   void install_view();
+  // Accompanies Master::clear().
+  void clear() {
+    gate_.discard_answers();
+    pinned_records_.clear();
+  }
   // Follows the new shard map. `changed_masters` have begun or ended.
   void update_witnesses(NodeMask changed_masters);
   // This node may have lost locks in `shard`, which its witness lacks until they are restored.
@@ -144,6 +155,7 @@ class WitnessLink {
   AnswerGate gate_{context_};
   std::array<Link, kMaxNodeCount> links_;
   NodeMask awaited_nodes_ = 0;
+  std::map<PoolIndex, WitnessRecord> pinned_records_;
   // By shard: the master ID of the node that gets its records, or MemberId::none.
   std::vector<MemberId> witness_ids_ = std::vector<MemberId>(kShardCount);
   ShardSet unsynchronized_shards_;  // Their witness lacks records from before it became that.

@@ -632,6 +632,30 @@ TEST_F(TakeoverTest, RetainsWitnessedLockOfAdopterBesideItsOrphan) {
   EXPECT_TRUE(is_granted_at_once(1, name_, Mode::CW));
 }
 
+// Node 0 is the keeper. The CR lock keeps the successor from granting the guard before the expiry
+// of the master's lease.
+TEST_F(TakeoverTest, OrphanOfMasterOutlastsLostGrantOfItsGuard) {
+  const std::string name = make_name(kFailingNode, 1);
+  acquire_lock(kFailingNode, name, Mode::CR);
+  ClientLock& orphan = request_lock(kFailingNode, name, Mode::PR, {.persistent = true});
+  ASSERT_EQ(cluster_.wait_for_outcome(orphan), StatusCode::ok);
+  cluster_.run_for(20ms);
+  SimulatedNetwork& network = cluster_.get_network();
+  network.hold_link(0, kFailingNode);
+  client_.release_lock(orphan, {.orphan = true});
+  cluster_.run_for(20ms);
+  network.hold_link(kFailingNode, 0);
+  network.release_link(0, kFailingNode);
+  cluster_.run_for(20ms);
+  network.truncate_link(kFailingNode, 0, 0);
+  injector_.crash_node(kFailingNode, true);
+  network.release_link(kFailingNode, 0);
+  const ClientLock& writer = request_lock(2, name, Mode::CW);
+  cluster_.run_for(3s);
+
+  EXPECT_FALSE(writer.outcome);
+}
+
 TEST_F(TakeoverTest, UndeliveredGrantOfUnawareDemotedNodeIsVoid) {
   injector_.disconnect_from_disk(kFailingNode, 700ms);
   injector_.cut_links(0b0111, get_node_bit(kFailingNode), false, 700ms);
