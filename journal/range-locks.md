@@ -53,3 +53,11 @@ These are single runs at `-O1` on a busy host, in which 2 to 1,000 holders close
 |--:|--:|--:|--:|
 | 9,000 | 55–88 | 200–362 | 122–269 |
 | 40,000 | 282–473 | 1,356–2,559 | 698–1,412 |
+
+## Five deadlock errors that the audit called false
+
+An audit reported five victims whose transaction had one range request and no lock. The new graph was the first suspect, but the audit was wrong.
+Its journeys used the names `seat/0` to `seat/15`, which the blocking sessions lock whole and in any order. The histories show a cycle through each victim, of 4 to 9 requests:
+the journey waits for a PR holder, and another PR request waits only because it is behind the journey. With no lock, the journey is the preferred victim.
+
+The simulator's check builds the wait-for graph, so it accepts such a victim. The audit's journeys that must never be victims now have seats of their own, and further ones share the old seats as `cyclic`.

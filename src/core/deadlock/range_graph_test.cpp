@@ -169,6 +169,24 @@ TEST(RangeGraphTest, VictimsBreakEveryCycleAndEachIsNeeded) {
   }
 }
 
+// Without it, transaction 3 would be granted beside transaction 1.
+TEST(RangeGraphTest, WaiterWithoutALockCanBeOnACycle) {
+  const RangeScenario scenario{
+      {.transaction = 1, .held_mode = Mode::PR},
+      {.transaction = 2, .range = make_integer_range(0, 5), .requested_mode = Mode::PW},
+      {.transaction = 3, .requested_mode = Mode::PR},
+      {.transaction = 3, .held_mode = Mode::EX, .name_hash = 1},
+      {.transaction = 1, .requested_mode = Mode::EX, .name_hash = 1}};
+  const WaitTable table = make_range_table(scenario);
+  const WaitForGraph graph(table);
+  CycleSearch search(graph);
+  const std::vector<VertexList> components = search.find_all_components();
+  ASSERT_EQ(components.size(), 1);
+  const Vertex waiter = table.find_wait({{static_cast<LockId>(2)}});
+  search.set_removed(waiter, true);
+  EXPECT_TRUE(search.find_first_cycle(components.front()).empty());
+}
+
 // Each range overlaps about three quarters of the others.
 RangeScenario make_staggered_waiters(std::uint32_t count, std::optional<Mode> held_mode) {
   std::vector<std::uint32_t> first_keys(count);

@@ -8,15 +8,15 @@ using interlock::Mode;
 
 constexpr int kJourneySeatCount = 16;
 constexpr int kJourneySessionCount = 8;
+constexpr int kSharedSeatSessionCount = 4;
 
-// A transaction has one request that can wait, so no cycle forms.
-Task book_journey(Driver& driver, const Workload&) {
+Task book_journey(Driver& driver, std::string_view name_prefix, Role role) {
   const auto begin = static_cast<int>(driver.draw_below(kLegCount));
   const auto end = begin + 1 + static_cast<int>(driver.draw_below(kLegCount - begin));
   const auto mode = static_cast<Mode>(driver.draw_below(6));
   TrackedTransaction transaction(driver);
   TrackedLock& lock = transaction.add_lock(
-      fmt::format("seat/{}", driver.draw_below(kJourneySeatCount)), Role::ordered);
+      fmt::format("{}{}", name_prefix, driver.draw_below(kJourneySeatCount)), role);
   lock.set_legs(begin, end);
   co_await request_with_random_options(driver, lock, mode);
   co_await driver.sleep_at_most(20 * kMillisecond);
@@ -24,6 +24,17 @@ Task book_journey(Driver& driver, const Workload&) {
     co_await lock.convert_down(Mode::PR);
     co_await driver.sleep_at_most(5 * kMillisecond);
   }
+}
+
+// Every transaction on these seats has one request that can wait, so no cycle forms.
+Task book_separate_seat(Driver& driver, const Workload&) {
+  return book_journey(driver, "seat/journey/", Role::ordered);
+}
+
+// The blocking sessions lock these seats whole, in any order. A journey holds no lock, but can be
+// on their cycle: it waits for a PR holder, and another PR request waits behind it.
+Task book_shared_seat(Driver& driver, const Workload&) {
+  return book_journey(driver, "seat/", Role::cyclic);
 }
 
 // Each of two transactions holds half of a seat, and requests a leg of the other half.
@@ -66,7 +77,10 @@ Task run_range_cycle(Driver& driver, const Workload&) {
 
 void start_journeys(Driver& driver, const Workload& workload) {
   for (int count = 0; count < kJourneySessionCount; ++count) {
-    driver.start_task(repeat_scenario(driver, workload, book_journey));
+    driver.start_task(repeat_scenario(driver, workload, book_separate_seat));
+  }
+  for (int count = 0; count < kSharedSeatSessionCount; ++count) {
+    driver.start_task(repeat_scenario(driver, workload, book_shared_seat));
   }
   driver.start_task(repeat_scenario(driver, workload, run_range_cycle));
 }
