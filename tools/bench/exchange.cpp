@@ -14,6 +14,7 @@ constexpr Duration kExchangePollInterval = 5ms;
 constexpr Duration kIdlePollInterval = 200ms;
 // How long the first host waits for the user to start the last.
 constexpr Duration kStartTimeout = 10min;
+constexpr std::size_t kMaxBatchBlockCount = 256;
 
 class MemoryExchange final : public Exchange {
  public:
@@ -55,6 +56,7 @@ class ClusterExchange final : public Exchange {
       : node_count_(plan.node_count),
         node_(node),
         incarnation_(node.get_incarnation()),
+        queue_(take_value(node.create_queue())),
         blocks_(take_value(node.begin_transaction({.label = "bench exchange"}))) {}
 
   std::vector<std::string> exchange_values(ExchangeStep step, const std::string& value,
@@ -131,16 +133,44 @@ class ClusterExchange final : public Exchange {
   }
 
   void publish_value(const std::string& key, std::string_view value) {
-    const auto write_block = [&](std::size_t index, std::string_view bytes) {
-      const LockId lock = take_value(blocks_.acquire(fmt::format("{}/{}", key, index), Mode::EX));
-      require_ok(node_.set_value(lock, bytes));
-      require_ok(node_.convert(lock, Mode::PR));
-    };
-    std::size_t block_count = 0;
-    for (std::size_t offset = 0; offset < value.size(); offset += kMaxValueSize) {
-      write_block(++block_count, value.substr(offset, kMaxValueSize));
+    constexpr std::size_t kBatchSize = kMaxBatchBlockCount * kMaxValueSize;
+    for (std::size_t offset = 0; offset < value.size(); offset += kBatchSize) {
+      write_blocks(key, 1 + offset / kMaxValueSize, value.substr(offset, kBatchSize));
     }
-    write_block(0, std::to_string(block_count));
+    write_blocks(key, 0, std::to_string(count_blocks(value)));
+  }
+
+  static std::size_t count_blocks(std::string_view bytes) {
+    return (bytes.size() + kMaxValueSize - 1) / kMaxValueSize;
+  }
+
+  // All requests are in flight at once, since a demoted node masters none of these names.
+  void write_blocks(const std::string& key, std::size_t first_index, std::string_view bytes) {
+    std::vector<LockId> locks(count_blocks(bytes));
+    for (std::size_t index = 0; index < locks.size(); ++index) {
+      locks[index] = take_value(queue_.request_lock(
+          &blocks_, fmt::format("{}/{}", key, first_index + index), Mode::EX, {}, nullptr));
+    }
+    wait_for_grants(locks.size());
+    for (std::size_t index = 0; index < locks.size(); ++index) {
+      require_ok(node_.set_value(locks[index], bytes.substr(index * kMaxValueSize, kMaxValueSize)));
+      require_ok(queue_.request_conversion(locks[index], Mode::PR, {}, nullptr));
+    }
+    wait_for_grants(locks.size());
+  }
+
+  void wait_for_grants(std::size_t count) {
+    for (Event event; count != 0;) {
+      if (queue_.poll({&event, 1}, kIdlePollInterval) == 0) {
+        continue;
+      }
+      if (event.status != StatusCode::ok) {
+        throw Failure(fmt::format("a request for a block of the exchange failed with {}",
+                                  get_status_code_name(event.status)),
+                      event.status);
+      }
+      count -= event.type == EventType::granted ? 1 : 0;
+    }
   }
 
   // Returns the blocks from first_index on, concatenated, or nothing if one is unavailable.
@@ -180,6 +210,7 @@ class ClusterExchange final : public Exchange {
   std::uint32_t node_count_;
   Node& node_;
   Incarnation incarnation_;
+  CompletionQueue queue_;
   Transaction blocks_;
   std::set<Incarnation> participants_;  // Those with which this incarnation exchanged parameters.
 };
