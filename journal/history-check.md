@@ -82,4 +82,21 @@ The workload is not seeded, a run takes minutes, and its time limits need an idl
 ## Two unexplained reports with direct grants
 
 One run of 1.35 million requests on a busy host, shortly after direct grants and ordered requests were added, reported `submission_order` for a conversion and one `wait_has_blocker`.
-Its history was not kept, so neither is explained. A later run of 300,488 requests reported nothing, and neither did a separate checker on 14.4 million requests through 1,200 faults.
+Its history was not kept. A later run of 300,488 requests reported nothing, and neither did a separate checker on 14.4 million requests through 1,200 faults.
+
+Both kinds were then reproduced, with a scratch build whose masters log each arrival and each queued request. **Neither breaks a promise, and neither involved a direct grant.**
+The original two cannot be examined, so they may have had other causes.
+
+| Report | What the masters' log shows | Change |
+|---|---|---|
+| `submission_order` of a conversion, by 1.2 s | Its node was the master, had just got a round trip of 0.67 s, and was demoted while the grant awaited its witness. The conversion had no `queued` event, and reached the successor 94 ms after the later one's call. | None to its limit. `submission_order_no_slow_link` counts the other cases by themselves. |
+| `wait_has_blocker`, on a private name | The master granted its own request, and was paused and demoted before the delivery. The successor queued the resent request behind the witness record of that void grant, for 3 ms. | The check excuses that in a rebuild, if the requester was impaired. It already did for conversions. |
+| `own_locks_listed`: PW after a conversion from CW to PR | The run had just started. By the code, CW ends only after the process's earlier asynchronous writes, so the query was right. The writes of that moment were not recorded. | PW is accepted after such a conversion. |
+| `value_lasts` | An attached process converted down after its paused node's lease had ended. So the holder was fenced, and the value was rightly invalid. | An end after the lease may invalidate. |
+| `timeout_on_time`, on a socket | The recorder discards unpolled outcomes when its connection ends, and then counted that poll as empty. | That poll no longer counts. |
+
+In the first four runs that reported `submission_order`, all 13 overtaken requests had a slow link. The worst case without one was 0.9 s. A later run had four of up to 1.08 s
+without a slow link. In the one that I traced, a partition of 1.16 s had separated the requester from its master. The injector records only one side of a partition.
+
+The recorder used to skip the order check for every lock of a repeated first name in `acquire_all`. The call breaks ties by index, so only the later ones are skipped now.
+The plant for `orphan_has_origin` sometimes chose a name that this check does not cover, and now takes a prepared one.

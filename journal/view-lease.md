@@ -48,7 +48,7 @@ One comparison for each answer and each grant without a message.
 
 ## An epoch before the demotion
 
-A new epoch sends the held answers, since they must precede its flush markers. But a cut-off master can learn of two epochs in turn, such as the beginning of its drain and then its
+This first fix has been [replaced](#order-31-binding-instead-of-sending). A new epoch sent the held answers, since they had to precede its flush markers. But a cut-off master can learn of two epochs in turn, such as the beginning of its drain and then its
 demotion. In the first it is still the master, so its own requester accepted the grant. `unaware_demoted_master_overtakes.py` failed in about half of its runs, whenever the peer
 reconnected before the disk.
 
@@ -58,3 +58,30 @@ A queue position from such an epoch is not held back.
 
 **That fix first broke exclusion.** The waiting grant kept its upgrade right, so a recall reported NL, and the master granted EX beside it. 2,300 seeds missed that, and a review of the commit found it.
 Such a grant now returns the right, as one that awaits the node's lease does. `GrantThatAwaitsViewLeaseKeepsNoUpgradeRight` failed before.
+
+## ORDER-31: binding instead of sending
+
+The known issue was the position of the master's own request. `UnconfirmedAnswerGivesNoPrecedence` varies the requester, a holder and a prefetch, and 5 of its 8 cases failed.
+Three of those were not known: a second demoted node got a position or a grant in the same way. The first fix had covered only the master's own grants.
+
+**Wrong guess:** that the simulator's order check excused this. It reports the scripted case at once. No seed produces the schedule.
+
+An answer has to precede the flush marker for one reason: after the markers, a requester resends each lock that is not bound. A `BoundMessage` without a position does that too.
+
+| Option | Verdict |
+|---|---|
+| The requester also holds positions | It has to void them if the master is lost, but not if that master has handed the resource over. Other nodes would need a new message, or would have to distrust every answer while their own view is old. |
+| The requester buffers that master's messages | Each test for a lost lock would have to search the buffer. |
+| The master binds each lock, and keeps its answers held (chosen) | No new message, so it also protects requesters of 0.4.0. The requester's wait for the view lease, which had broken exclusion, is deleted. |
+
+Three kinds of frames still precede the marker:
+
+- A refusal of an unbound lock, which has no record to bind. It gives nobody precedence.
+- `Suspend` and `Resume`, whose round the epoch has cancelled. A late `Suspend` would count in the new epoch.
+- The grant of a delegation or reservation. An owner returns a bound reservation and sends the same lock again, so the held grant would then bind it to a dead handle.
+  A closed gate now refuses these requests, so such a grant was decided under the view lease.
+
+The order check's excuse for the 100 ms had no lower bound: it covered any two requests before the node's demotion. It now needs the overtaken one to be queued after that demotion.
+
+Ordinary seeds seldom close the gate. So a scratch build set `kViewLeasePeriod` to 300 µs, which closes it most of the time. Two of its 21,000 seeds broke exclusion, through
+[an older bug](bugs/orphan-of-failed-master.md). That build is worth repeating after any change to the order of a master's messages.

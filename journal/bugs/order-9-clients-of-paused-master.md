@@ -13,7 +13,7 @@ Two details. A pause usually stops the thread as `epoll_wait` returns, so the cl
 
 **Cost.** One reading of the clock, 30 ns on this host, for each request that goes to the engine, and one for each iteration.
 
-## What remains: ORDER-30
+## The permanent limit: ORDER-30
 
 **Socket commands** arrive when the node reads them. Take a connection with two unread commands, and a peer's request that came after the first. The second command came before that request in one run,
 and after it in another. A Unix stream socket keeps no times, and RESP has none, so the resumed process has the same state in both runs, and serves one of them out of order.
@@ -25,5 +25,35 @@ and after it in another. A Unix stream socket keeps no times, and RESP has none,
 | Date a connection's first unread command by its rank among periodic timers in the epoll ready list | It covers no second command, and wakes an idle node 100 times a second. The engine would also have to wait for the socket's thread after every stall. |
 | A time in each command | It needs the same wait, and stock clients send none. |
 
-**Over 1 MiB of input, or 8,192 operations,** are served in turns again. That is a choice, not a proof. Exact order would put the heartbeats of healthy peers behind the whole backlog of one that floods the node.
-At the peak load a pause needs over 100 ms for that much input, by an estimate. The node has then been demoted, and its successor orders the requests by their ages.
+The premise was checked: with `SO_TIMESTAMP`, `SO_TIMESTAMPNS` or `SO_TIMESTAMPING`, a Unix stream socket returns no time. A `SOCK_SEQPACKET` socket does, but no Redis client can use one.
+A separate process that dates the commands would only move the problem to a pause of that process. So this is a permanent limit.
+
+## The bound of 1 MiB and 8,192 operations
+
+The merge used to end at that bound, so that no step was long. Both numbers now bound one *slice*, and the merge continues in the next iterations until it reaches the end of the stall.
+Timers, the disk and output run between the slices. With 10,000 releases ahead of the earlier request, 6 of 6 were overtaken before, and none now.
+`MergesLargeBacklogInSlices` covers 40 peers.
+
+**The earlier objection** was that a healthy peer's heartbeats would wait behind the backlog of a flooding one. They do, but the socket buffers and the submission rings bound that backlog, and
+the response monitor blames no peer for a delay that all share.
+
+The rewrite closed three other gaps, which were found by reading or by the new test:
+
+- A stall went unnoticed if no peer's first read contained a whole segment.
+- A read returns nothing while the send thread uses that socket, and the merge took that for an idle peer. It now ends the slice.
+- Operations without a time were bounded only by the 8,192. A client now takes part only with those that it had submitted before the merge.
+
+`load_benchmark` at `-O1`, with 3 nodes on 3 CPUs of a busy host and 3 million locks. A random node was paused for 20 ms about every 220 ms. Three alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| Longest step of the load, ms | 1.9, 2.3, 2.1 | 1.9, 1.8, 1.6 |
+| Of the conversions | 5.9, 6.2, 5.7 | 4.5, 5.5, 4.6 |
+| Of the releases | 12.2, 9.7, 14.7 | 5.0, 3.3, 3.2 |
+| Longest probe, ms | 29, 35, 44 | 12,341, 25, 26 |
+| Demotions | 0 | 0 |
+
+The probe of 12 s spans 13 s in which the whole benchmark was suspended. The `national` workload was not compared.
+
+**What remains is a choice.** Input that arrives after the stall is served in turns, also if a second pause falls into the merge. Extending the merge until no backlog is left would make it permanent
+under overload. It would then replace the fair share of lockspaces and the release window, and one flooding client would set every other's latency.

@@ -55,8 +55,8 @@ inline std::vector<Plant> list_plants() {
       {"orphan_lasts", kRequest, grant_in_extension(true, false)},
       {"orphan_has_origin", kRequest,
        [](Entry& first, Entry& second, std::vector<Entry>& entries) {
-         if (first.is_adoption() || first.end_type != kOrphaned ||
-             !second.has_flag(kOrphanAdoption)) {
+         if (get_class(first.resource) != kPrepared || first.is_adoption() ||
+             first.end_type != kOrphaned || !second.has_flag(kOrphanAdoption)) {
            return false;
          }
          for (Entry& entry : entries) {
