@@ -13,4 +13,7 @@ conflicting requests meanwhile: for up to a lease period, if the failed master h
 | The successor grants a guard on a restricted resource | An adoption relies on knowing the departed locks, for the value and for the expiry of their leases. |
 | Lower the lock to NL, and pin its witness record (chosen) | The holder's release follows the keeper's reply, and so the grant. A new witness gets the pinned record too. |
 
+**That fix first stopped a node,** in seed 306283. A cancelled handover released a buffered update of the lowered lock, which claimed its old mode. The master now ignores updates of such a lock,
+as it does for one that it has ended, and does not hand its resource over.
+
 **Test.** `OrphanOfMasterOutlastsLostGrantOfItsGuard` failed with the default settings.

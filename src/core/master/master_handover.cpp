@@ -11,7 +11,7 @@ bool Master::can_move_resource(PoolIndex resource_index, NodeMask excluded_nodes
     const MasterLock& record = queues_.get_lock(lock);
     can_move &= context_.view.contains(record.owner) &&
                 (excluded_nodes & get_node_bit(get_node(record.owner))) == 0 &&
-                (record.request == 0 || queues_.is_queued(lock)) && !is_unreported_sender(lock);
+                (record.request == 0 || queues_.is_queued(lock)) && !must_ignore_updates(lock);
   });
   return can_move;
 }

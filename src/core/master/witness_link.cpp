@@ -17,7 +17,7 @@ std::optional<NodeId> WitnessLink::find_witness(PoolIndex resource) const {
 }
 
 WitnessRecord WitnessLink::make_witness_record(PoolIndex lock) const {
-  if (!pinned_records_.empty() && pinned_records_.contains(lock)) [[unlikely]] {
+  if (has_pinned_record(lock)) [[unlikely]] {
     return pinned_records_.at(lock);
   }
   const MasterLock& record = queues_.get_lock(lock);

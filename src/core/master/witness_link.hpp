@@ -73,6 +73,9 @@ class WitnessLink {
   }
   // Until report_release(), the record of this node's `lock` stays as it is now.
   void pin_record(PoolIndex lock) { pinned_records_.emplace(lock, make_witness_record(lock)); }
+  bool has_pinned_record(PoolIndex lock) const {
+    return !pinned_records_.empty() && pinned_records_.contains(lock);
+  }
   void report_release(MasterLockIndex lock) {
     if (!pinned_records_.empty()) [[unlikely]] {
       pinned_records_.erase(lock);
