@@ -149,6 +149,7 @@ TEST_F(JoinTest, LaterRequestDoesNotOvertakeOneThatCrossesTheJoin) {
   network.release_link(0, 1);
   cluster_.run_for(50ms);
   ASSERT_EQ(cluster_.get_engine(0).get_rebuild_progress().phase, RebuildPhase::flushing);
+  EXPECT_EQ(first->outcome, StatusCode::ok);  // Its resend awaits no flush marker.
   const ClientLock* const second = request_row();
   cluster_.run_for(1s);
   EXPECT_EQ(first->outcome, StatusCode::ok);

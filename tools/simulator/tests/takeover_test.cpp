@@ -345,6 +345,8 @@ TEST_F(TakeoverTest, GrantsNothingLocallyWithoutLease) {
   cluster_.run_for(400ms);
 
   EXPECT_FALSE(is_granted_at_once(1, name_, Mode::PR));
+  // That request has made the members confirm the view, so only the lease stops this one.
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::PR));
   client_.request_conversion(upgradable, Mode::EX);
   EXPECT_TRUE(upgradable.is_pending());
 }
