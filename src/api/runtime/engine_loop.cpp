@@ -191,7 +191,7 @@ bool EngineLoop::send_output() {
 
 void EngineLoop::wait_for_input() {
   const MonotonicTime now = context_.now;
-  if (send_thread_.run_next_call()) {
+  if (send_thread_.run_call_while_spinning(now)) {
     return;
   }
   const bool is_host_busy = posix::ThreadGroup::is_thread_boosted() ||
@@ -211,7 +211,7 @@ void EngineLoop::wait_for_input() {
       sched_yield();
     }
     preemptions_.record_step(now, posix::read_boot_clock());
-  } else if (dispatcher_.prepare_sleep()) {
+  } else if (!send_thread_.run_next_call() && dispatcher_.prepare_sleep()) {
     pollfd request{poller_.get_descriptor(), POLLIN};
     const timespec timeout =
         posix::make_timespec(std::min(deadline_, dispatcher_.get_resume_time()) - now);

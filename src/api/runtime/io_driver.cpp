@@ -103,11 +103,14 @@ void IoDriver::send_output(MonotonicTime now) {
     stamper_->observe_record(membership.get_self(), stamper_revision_, membership.get_record());
   }
   Outbox& outbox = engine_.get_outbox();
-  const auto send_messages = [&](NodeId node) {
-    transport_->send_messages(now, node, outbox.take_bytes(node));
+  const auto send_messages = [&](NodeMask nodes, transport::SendPriority priority) {
+    visit_nodes(nodes, [&](NodeId node) {
+      transport_->send_messages(now, node, outbox.take_bytes(node), priority);
+    });
   };
-  visit_nodes(outbox.get_prioritized_nodes(), send_messages);
-  visit_nodes(outbox.get_pending_nodes(), send_messages);
+  send_messages(outbox.get_pending_nodes() & outbox.get_prioritized_nodes(),
+                transport::SendPriority::high);
+  send_messages(outbox.get_pending_nodes(), transport::SendPriority::normal);
   transport_->send_delayed_messages(posix::read_boot_clock());
   outbox.set_sent_packet_count(transport_->get_sent_packet_count());
   for (ControlRequest& request : engine_.get_control_requests()) {

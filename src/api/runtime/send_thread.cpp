@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kLoadWindow = std::chrono::milliseconds(16);
 constexpr Duration kMaxUnpreemptedCall = std::chrono::microseconds(200);
+constexpr Duration kStepTimeResolution = kMaxUnpreemptedCall / 4;
 // An idle step takes about 30 ns, and a yield about 1 µs.
 constexpr unsigned kIdleStepsPerYield = 256;
 // The kernel often wakes a thread on the core of its waker. It takes work only once this many
@@ -44,6 +45,16 @@ bool SendThread::run_next_call() {
   return run_queued_call();
 }
 
+// A send() would delay the engine's next input by more than the packet gains.
+bool SendThread::run_call_while_spinning(MonotonicTime now) {
+  was_engine_idle_ = true;
+  return is_sending(now) ? wakers_.wake_next_futex() : run_queued_call();
+}
+
+bool SendThread::is_sending(MonotonicTime now) const {
+  return queue_.is_open() && now - step_time_.load() < kMaxUnpreemptedCall;
+}
+
 bool SendThread::run_queued_call() {
   const bool has_sent = queue_.send_next();
   return wakers_.wake_next_futex() || has_sent;
@@ -58,7 +69,7 @@ void SendThread::record_direct_calls(MonotonicTime start_time, MonotonicTime end
     update_threshold();
   }
   const bool has_waker = wakers_.start_thread();
-  if (queue_.is_open() && end_time - step_time_.load() < kMaxUnpreemptedCall) {
+  if (is_sending(end_time)) {
     return;
   }
   while (has_waker ? queue_.send_next() : run_queued_call()) {
@@ -104,20 +115,26 @@ void SendThread::run_calls() {
            !preemptions_.is_core_shared(now);
   };
   for (unsigned step_count = 0; step_count < kProbeStepCount;) {
-    if (!may_run()) {
+    if (!may_run() || probe_preemptions_.is_core_shared(now)) {
       return;
     }
     sched_yield();
     const MonotonicTime start_time = std::exchange(now, posix::read_boot_clock());
-    step_count = preemptions_.record_step(start_time, now) ? step_count + 1 : 0;
+    step_count = probe_preemptions_.record_step(start_time, now) ? step_count + 1 : 0;
   }
   queue_.open();
   LoadMeter load{now};
   for (unsigned idle_step_count = 0; may_run();) {
-    step_time_.store(now, std::memory_order_relaxed);
+    // Each store costs the engine a cache miss.
+    if (now - step_time_.load(std::memory_order_relaxed) >= kStepTimeResolution) {
+      step_time_.store(now, std::memory_order_relaxed);
+    }
     const bool has_sent = run_queued_call();
     const Duration send_time = has_sent ? posix::read_boot_clock() - now : Duration();
-    const bool has_worked = read_ahead_.receive_next() || has_sent;
+    // A single packet of high priority precedes the read. If most packets have it, the reads would
+    // starve, and the engine would have to make them.
+    const bool has_worked =
+        (queue_.get_high_priority_count() != 1 && read_ahead_.receive_next()) || has_sent;
     if (!has_worked && ++idle_step_count % kIdleStepsPerYield == 0) {
       sched_yield();
     }

@@ -25,8 +25,11 @@ class SendThread {
 
   // The argument is that of WaitWord::wake().
   void wake_futex(std::uintptr_t address) { wakers_.push_futex(address); }
-  // For an idle engine. Makes one of the calls that wait for the thread, or returns false.
+  // For an idle engine. Makes one of the calls that wait for the thread, or returns false. The
+  // engine sleeps only after false.
   bool run_next_call();
+  // The same, but it leaves each send() to the thread while that runs.
+  bool run_call_while_spinning(MonotonicTime now);
   // The engine's thread sent and woke between the two times.
   void record_direct_calls(MonotonicTime start_time, MonotonicTime end_time);
   // Closes the queue and ends the thread. Idempotent.
@@ -46,6 +49,7 @@ class SendThread {
   };
 
   bool run_queued_call();
+  bool is_sending(MonotonicTime now) const;
   void update_threshold();
   void run_thread();
   void run_calls();
@@ -60,8 +64,11 @@ class SendThread {
   bool was_engine_idle_ = false;
   alignas(kCacheLineSize) std::atomic<std::uint32_t> threshold_percent_ =
       configured_threshold_percent_;
-  std::atomic<MonotonicTime> step_time_;  // When the thread began its current step.
-  posix::PreemptionMonitor preemptions_{/*max_suspension=*/std::chrono::seconds(8)};
+  std::atomic<MonotonicTime> step_time_;  // About when the thread began its current step.
+  alignas(kCacheLineSize) posix::PreemptionMonitor preemptions_{
+      /*max_suspension=*/std::chrono::seconds(8)};
+  // A probe delays no packet, so it is repeated soon.
+  posix::PreemptionMonitor probe_preemptions_{/*max_suspension=*/std::chrono::milliseconds(80)};
   WakerPool wakers_;
   std::atomic<State> state_ = State::sleeping;
   std::thread thread_;

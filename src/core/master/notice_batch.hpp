@@ -38,6 +38,7 @@ class NoticeBatch {
 
   [[gnu::noinline]] void send_message(NodeId node) {
     witness_link_.send_to_owner(context_.view.members[node], resource_, messages_[node]);
+    context_.outbox.prioritize_writer(node, messages_[node].blocked_mode);
     messages_[node].locks.clear();
   }
 

@@ -86,6 +86,7 @@ void WitnessLink::send_assignment(PoolIndex resource, bool acknowledge) {
 void WitnessLink::send_to_witness(NodeId witness, const WitnessRecordMessage& message) {
   if (message.acknowledge) {
     context_.outbox.send(witness, message);
+    context_.outbox.prioritize_writer(witness, message.witness_record.get_highest_mode());
     links_[witness].answer_sizes.push_back(0);
     awaited_nodes_ |= get_node_bit(witness);
   } else {

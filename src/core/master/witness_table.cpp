@@ -26,6 +26,7 @@ void WitnessTable::handle_message(MemberId sender, const WitnessRecordMessage& m
   if (message.acknowledge && reports_.get_sender_epoch(get_node(sender)) == context_.view.epoch) {
     ++unacknowledged_counts_[get_node(sender)];
     unacknowledged_nodes_ |= get_node_bit(get_node(sender));
+    context_.outbox.prioritize_writer(get_node(sender), message.witness_record.get_highest_mode());
   }
 }
 

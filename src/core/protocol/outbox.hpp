@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/member_id.hpp"
 #include "base/short_bytes.hpp"
+#include "lock/mode.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/frame.hpp"
 #include "protocol/page_messages.hpp"
@@ -94,8 +95,12 @@ class Outbox {
     pending_nodes_ = pending_nodes;
     held_nodes_ |= get_node_bit(node);
   }
-  // The driver sends the pending bytes of `node` ahead of those of other nodes.
-  void prioritize_node(NodeId node) { prioritized_nodes_ |= get_node_bit(node); }
+  // A request for `mode` awaits a message to `node`. For PW and EX, the driver then sends the
+  // pending bytes of `node` ahead of those of other nodes: a writer usually holds such locks
+  // already, so its delay also delays others. See journal/national-steady-latency.md.
+  void prioritize_writer(NodeId node, Mode mode) {
+    prioritized_nodes_ |= can_write_value(mode) ? get_node_bit(node) : 0;
+  }
   NodeMask get_prioritized_nodes() const { return prioritized_nodes_; }
   NodeMask get_held_nodes() const { return held_nodes_; }
   void stop_holding(NodeMask nodes) { pending_nodes_ |= held_nodes_ & nodes; }

@@ -136,7 +136,7 @@ void MasterLink::recall_direct_grants(MemberId master, const DirectGrantRecallMe
   }
   context_.send(owner, DirectGrantMessage{state.master, successor_lock, attempt, token,
                                           table_.get_value(lock)});
-  context_.outbox.prioritize_node(get_node(owner));
+  context_.outbox.prioritize_writer(get_node(owner), mode);
   context_.outbox.send(get_node(state.master),
                        DirectGrantSentMessage{record.binding.get_handle(), table_.get_lock_id(lock),
                                               token, table_.take_unsent_value(lock)});

@@ -108,12 +108,12 @@ void Connection::write_segment(const Segment& segment) {
   plaintext_output_.commit(header_size + payload_size);
 }
 
-void Connection::send_output(bool has_more_output) {
+void Connection::send_output(bool has_more_output, SendPriority priority) {
   // After a failed handshake this still sends the TLS alert, from which the peer learns the cause.
   ByteQueue& output = tls_->get_output();
   if (send_channel_) {
     if (!is_output_watched_ && !has_more_output && output.is_empty() &&
-        send_channel_->submit_bytes(plaintext_output_)) {
+        send_channel_->submit_bytes(plaintext_output_, priority)) {
       return;
     }
     send_channel_->reclaim_bytes(output);

@@ -82,7 +82,7 @@ class Connection final : public PollHandler {
   }
   // Sends as much output as the socket takes. If some remains, or with `has_more_output`, the
   // owner is called again when the socket is writable.
-  void send_output(bool has_more_output = false);
+  void send_output(bool has_more_output = false, SendPriority priority = SendPriority::normal);
   // Whether send_output() waits for the socket to become writable.
   bool is_congested() const { return is_congested_; }
 

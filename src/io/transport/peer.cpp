@@ -36,7 +36,7 @@ void Peer::set_blocked(bool is_blocked) {
   }
 }
 
-void Peer::send_messages(MonotonicTime now, std::string_view bytes) {
+void Peer::send_messages(MonotonicTime now, std::string_view bytes, SendPriority priority) {
   if (has_ended_) {
     return;
   }
@@ -46,7 +46,7 @@ void Peer::send_messages(MonotonicTime now, std::string_view bytes) {
     return;
   }
   session_.append(now, bytes);
-  send_segments(now);
+  send_segments(now, priority);
 }
 
 Status Peer::adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& connection,
@@ -145,12 +145,12 @@ void Peer::report_partial_input(MonotonicTime now) {
   }
 }
 
-void Peer::send_segments(MonotonicTime now) {
+void Peer::send_segments(MonotonicTime now, SendPriority priority) {
   if (!connection_) {
     return;
   }
   if (!connection_->is_congested()) {
-    connection_->send_output(write_segments(now));
+    connection_->send_output(write_segments(now), priority);
   }
   if (connection_->has_failed()) [[unlikely]] {
     environment_.logger.info("lost the connection to {}: {}", format_member(member_),

@@ -36,7 +36,7 @@ class Peer final : public ConnectionOwner {
   void set_blocked(bool is_blocked);
 
   // Sends `bytes`, or retains them until there is a connection.
-  void send_messages(MonotonicTime now, std::string_view bytes);
+  void send_messages(MonotonicTime now, std::string_view bytes, SendPriority priority);
   // Takes over `connection`, on which this peer sent `hello`, unless the result is an error.
   Status adopt_connection(MonotonicTime now, std::unique_ptr<Connection>& connection,
                           const Hello& hello, std::uint64_t peer_received_offset);
@@ -64,7 +64,7 @@ class Peer final : public ConnectionOwner {
 
   void handle_progress(MonotonicTime now, Connection& connection) override;
   void report_partial_input(MonotonicTime now);
-  void send_segments(MonotonicTime now);
+  void send_segments(MonotonicTime now, SendPriority priority = SendPriority::normal);
   // Returns whether it has left output that could be sent now.
   bool write_segments(MonotonicTime now);
   void resume_session(MonotonicTime now, std::uint64_t peer_received_offset);

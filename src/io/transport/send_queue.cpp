@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace interlock::transport {
@@ -16,38 +17,61 @@ void SendQueue::close() {
     const std::lock_guard lock(mutex_);
     is_open_ = false;
   }
-  while (send_oldest()) {
+  while (send_channel()) {
   }
 }
 
-bool SendQueue::send_oldest() {
+bool SendQueue::send_channel() {
   std::unique_lock lock(mutex_);
   if (channels_.empty()) {
     return false;
   }
-  SendChannel& channel = *channels_.front();
-  channels_.pop_front();
-  has_channels_.store(!channels_.empty(), std::memory_order_relaxed);
+  SendChannel& channel = pop_channel();
   // Once the queue is closed, nobody else would send the bytes that were submitted meanwhile.
   do {
     channel.take_submitted_bytes();
+    set_priority(channel, SendPriority::normal);
     lock.unlock();
     channel.send_taken_bytes();
     lock.lock();
   } while (!is_open() && channel.ciphertext_.is_empty() && !channel.submitted_bytes_.is_empty());
 
   if (!channel.ciphertext_.is_empty()) {
-    channel.state_.store(SendChannel::State::stalled, std::memory_order_relaxed);
+    channel.state_ = SendChannel::State::stalled;
+    channel.is_stalled_.store(true, std::memory_order_relaxed);
+    set_priority(channel, SendPriority::normal);
   } else if (channel.submitted_bytes_.is_empty()) {
-    channel.state_.store(SendChannel::State::idle, std::memory_order_relaxed);
+    channel.state_ = SendChannel::State::idle;
   } else {
     push_channel(channel);
   }
   return true;
 }
 
+SendChannel& SendQueue::pop_channel() {
+  auto next = get_high_priority_count() != 0 && overtake_count_ < kMaxOvertakeCount
+                  ? std::ranges::find(channels_, SendPriority::high, &SendChannel::priority_)
+                  : channels_.end();
+  if (next == channels_.end()) {
+    next = channels_.begin();
+  }
+  overtake_count_ = next == channels_.begin() ? 0 : overtake_count_ + 1;
+  SendChannel& channel = **next;
+  channels_.erase(next);
+  has_channels_.store(!channels_.empty(), std::memory_order_relaxed);
+  return channel;
+}
+
+void SendQueue::set_priority(SendChannel& channel, SendPriority priority) {
+  if (std::exchange(channel.priority_, priority) != priority) {
+    high_priority_count_.store(
+        get_high_priority_count() + (priority == SendPriority::high ? 1 : -1),
+        std::memory_order_relaxed);
+  }
+}
+
 void SendQueue::push_channel(SendChannel& channel) {
-  channel.state_.store(SendChannel::State::queued, std::memory_order_relaxed);
+  channel.state_ = SendChannel::State::queued;
   channels_.push_back(&channel);
   has_channels_.store(true, std::memory_order_relaxed);
 }
@@ -56,9 +80,9 @@ SendChannel::~SendChannel() { leave_queue(); }
 
 // The only allocation comes first, so that an exception never leaves the channel in State::sending.
 void SendChannel::take_submitted_bytes() {
-  state_.store(State::queued, std::memory_order_relaxed);
+  state_ = State::queued;
   ciphertext_.reserve(submitted_bytes_.get_size() + kMaxEncryptionOverhead);
-  state_.store(State::sending, std::memory_order_relaxed);
+  state_ = State::sending;
   std::swap(taken_bytes_, submitted_bytes_);
 }
 
@@ -75,9 +99,9 @@ void SendChannel::send_taken_bytes() {
       std::max<ssize_t>(send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL), 0));
 }
 
-bool SendChannel::submit_bytes(ByteQueue& plaintext) {
+bool SendChannel::submit_bytes(ByteQueue& plaintext, SendPriority priority) {
   if (plaintext.is_empty()) {
-    return state_.load(std::memory_order_relaxed) != State::stalled;
+    return !is_stalled_.load(std::memory_order_relaxed);
   }
   if (!queue_.is_open()) {
     return false;
@@ -89,6 +113,7 @@ bool SendChannel::submit_bytes(ByteQueue& plaintext) {
   }
   has_submitted_ = true;
   plaintext.move_bytes_to(submitted_bytes_);
+  queue_.set_priority(*this, std::max(priority_, priority));
   if (state_ == State::idle) {
     queue_.push_channel(*this);
   }
@@ -107,7 +132,9 @@ bool SendChannel::leave_queue() {
   }
   std::erase(queue_.channels_, this);
   queue_.has_channels_.store(!queue_.channels_.empty(), std::memory_order_relaxed);
+  queue_.set_priority(*this, SendPriority::normal);
   state_ = State::idle;
+  is_stalled_.store(false, std::memory_order_relaxed);
   return true;
 }
 

@@ -7,34 +7,48 @@
 #include "base/byte_queue.hpp"
 #include "posix/adaptive_mutex.hpp"
 #include "transport/record_layer.hpp"
+#include "transport/send_priority.hpp"
 
 namespace interlock::transport {
 
 class SendChannel;
 
-// The channels that have bytes to send, oldest first. It starts closed, and then accepts nothing.
-// Whoever opens it calls send_next() until it closes it. Thread-safe.
+// The channels that have bytes to send, by priority and then by age. It starts closed, and then
+// accepts nothing. Whoever opens it calls send_next() until it closes it. Thread-safe.
 class SendQueue {
  public:
+  // The oldest channel is sent after at most this many others, whatever their priority.
+  static constexpr int kMaxOvertakeCount = 3;
+
   void open();
   // Also sends what was accepted.
   void close();
   bool is_open() const { return is_open_.load(std::memory_order_relaxed); }
 
-  // Makes one send() for the oldest channel. Returns false if there is none. Never blocks.
-  bool send_next() { return has_channels_.load(std::memory_order_relaxed) && send_oldest(); }
+  // Makes one send() for the next channel. Returns false if there is none. Never blocks.
+  bool send_next() { return has_channels_.load(std::memory_order_relaxed) && send_channel(); }
+  // Returns the number of channels whose unsent bytes have SendPriority::high.
+  int get_high_priority_count() const {
+    return high_priority_count_.load(std::memory_order_relaxed);
+  }
 
  private:
   friend class SendChannel;
 
-  bool send_oldest();
+  bool send_channel();
+  // These three need mutex_.
+  SendChannel& pop_channel();
   void push_channel(SendChannel& channel);
+  void set_priority(SendChannel& channel, SendPriority priority);
 
   // Guards this queue and its channels. It is not held during send().
-  posix::AdaptiveMutex mutex_;
-  std::deque<SendChannel*> channels_;
-  std::atomic<bool> is_open_ = false;
+  alignas(64) posix::AdaptiveMutex mutex_;
   std::atomic<bool> has_channels_ = false;
+  std::atomic<int> high_priority_count_ = 0;
+  int overtake_count_ = 0;  // Of the first of channels_.
+  std::deque<SendChannel*> channels_;
+  // The owner reads it in each iteration, so it shares no cache line with the fields above.
+  alignas(64) std::atomic<bool> is_open_ = false;
 };
 
 // One socket's bytes in a SendQueue. A short or failed send() only stalls the channel: the owner
@@ -57,7 +71,7 @@ class SendChannel {
   ~SendChannel();
 
   // Moves `plaintext` to the queue. Returns false if the owner has to reclaim and send instead.
-  bool submit_bytes(ByteQueue& plaintext);
+  bool submit_bytes(ByteQueue& plaintext, SendPriority priority = SendPriority::normal);
   // Waits for a send() in progress, and appends all unsent bytes to `output`, encrypted.
   void reclaim_bytes(ByteQueue& output);
 
@@ -85,11 +99,15 @@ class SendChannel {
   SendQueue& queue_;
   const int descriptor_;
   RecordWriter& writer_;
-  bool has_submitted_ = false;              // Since the last reclaim_bytes().
-  std::atomic<State> state_ = State::idle;  // Written under the queue's mutex.
-  posix::AdaptiveMutex socket_mutex_;
+  alignas(64) bool has_submitted_ = false;  // Since the last reclaim_bytes().
+  // Set in State::stalled. The owner reads it after each input, and state_ would be a cache miss.
+  std::atomic<bool> is_stalled_ = false;
+  // These three are guarded by the queue's mutex.
+  alignas(64) State state_ = State::idle;
+  SendPriority priority_ = SendPriority::normal;  // The highest of submitted_bytes_.
   ByteQueue submitted_bytes_;
-  ByteQueue taken_bytes_;
+  alignas(64) posix::AdaptiveMutex socket_mutex_;
+  alignas(64) ByteQueue taken_bytes_;
   ByteQueue ciphertext_;
 };
 

@@ -1,4 +1,6 @@
 // Delivery while another thread makes the send() calls.
+#include <sys/socket.h>
+
 #include <random>
 #include <thread>
 
@@ -77,6 +79,76 @@ TEST_F(SendQueueTest, DeliversThroughResetsWhileQueueOpensAndCloses) {
   }
   // A corrupt stream would also be repaired by a new connection.
   EXPECT_FALSE(server_.has_logged("TLS: a record"));
+}
+
+class SendPriorityTest : public testing::Test {
+ protected:
+  static std::array<posix::FileDescriptor, 2> open_socket_pair() {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    return {posix::FileDescriptor(descriptors[0]), posix::FileDescriptor(descriptors[1])};
+  }
+
+  struct Link {
+    explicit Link(SendQueue& queue) : channel(queue, sockets[0].get(), writer) {}
+
+    std::array<posix::FileDescriptor, 2> sockets = open_socket_pair();
+    RecordWriter writer{TrafficSecret{}};
+    SendChannel channel;
+  };
+
+  SendPriorityTest() { queue_.open(); }
+
+  void submit_byte(int link_index, SendPriority priority) {
+    ByteQueue bytes;
+    bytes.append("x");
+    EXPECT_TRUE(links_.at(link_index).channel.submit_bytes(bytes, priority));
+  }
+
+  // Returns the index of the link that has received bytes, or -1.
+  int send_packet() {
+    queue_.send_next();
+    const auto* link = std::ranges::find_if(links_, [](const Link& each) {
+      std::array<char, 256> buffer{};
+      return recv(each.sockets[1].get(), buffer.data(), buffer.size(), 0) > 0;
+    });
+    return link == links_.end() ? -1 : static_cast<int>(link - links_.begin());
+  }
+
+  SendQueue queue_;
+  std::array<Link, 3> links_{Link(queue_), Link(queue_), Link(queue_)};
+};
+
+TEST_F(SendPriorityTest, SendsByPriorityAndThenByAge) {
+  submit_byte(0, SendPriority::normal);
+  submit_byte(1, SendPriority::normal);
+  submit_byte(2, SendPriority::high);
+  submit_byte(1, SendPriority::high);
+  submit_byte(1, SendPriority::normal);
+  EXPECT_EQ(queue_.get_high_priority_count(), 2);
+  for (const int expected_index : {1, 2, 0, -1}) {
+    EXPECT_EQ(send_packet(), expected_index);
+  }
+  EXPECT_EQ(queue_.get_high_priority_count(), 0);
+}
+
+TEST_F(SendPriorityTest, BoundsOvertakesOfOldestChannel) {
+  submit_byte(0, SendPriority::normal);
+  for (int count = 0; count <= SendQueue::kMaxOvertakeCount; ++count) {
+    submit_byte(1, SendPriority::high);
+    EXPECT_EQ(send_packet(), count < SendQueue::kMaxOvertakeCount ? 1 : 0);
+  }
+  EXPECT_EQ(send_packet(), 1);
+}
+
+TEST_F(SendPriorityTest, ReclaimedBytesLoseTheirPriority) {
+  submit_byte(0, SendPriority::high);
+  ByteQueue output;
+  links_[0].channel.reclaim_bytes(output);
+  EXPECT_EQ(queue_.get_high_priority_count(), 0);
+  submit_byte(1, SendPriority::normal);
+  submit_byte(0, SendPriority::normal);
+  EXPECT_EQ(send_packet(), 1);
 }
 
 }  // namespace

@@ -38,15 +38,16 @@ void Transport::set_view(MonotonicTime now, MemberId self, const View& view) {
   });
 }
 
-void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view bytes) {
+void Transport::send_messages(MonotonicTime now, NodeId node, std::string_view bytes,
+                              SendPriority priority) {
   if (members_[node] == nullptr) {
     return;
   }
   if (send_delay_ == Duration()) [[likely]] {
-    return members_[node]->send_messages(now, bytes);
+    return members_[node]->send_messages(now, bytes, priority);
   }
   const MonotonicTime due_time = posix::read_boot_clock() + send_delay_;
-  delay_lines_[members_[node]->get_member()].append_bytes(due_time, bytes);
+  delay_lines_[members_[node]->get_member()].append_bytes(due_time, bytes, priority);
   delay_deadline_ = std::min(delay_deadline_, due_time);
 }
 
@@ -57,7 +58,9 @@ void Transport::send_delayed_messages(MonotonicTime now) {
   delay_deadline_ = kNever;
   for (auto& [member, line] : delay_lines_) {
     Peer& peer = *members_[get_node(member)];
-    line.send_due_bytes(now, [&](std::string_view bytes) { peer.send_messages(now, bytes); });
+    line.send_due_bytes(now, [&](std::string_view bytes, SendPriority priority) {
+      peer.send_messages(now, bytes, priority);
+    });
     delay_deadline_ = std::min(delay_deadline_, line.get_next_deadline());
   }
 }

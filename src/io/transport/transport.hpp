@@ -29,7 +29,8 @@ class Transport {
   // first call, every Hello is refused. `self` never changes.
   void set_view(MonotonicTime now, MemberId self, const View& view);
   // Sends whole messages to the incarnation of `node` in the view, with at most one system call.
-  void send_messages(MonotonicTime now, NodeId node, std::string_view bytes);
+  void send_messages(MonotonicTime now, NodeId node, std::string_view bytes,
+                     SendPriority priority = SendPriority::normal);
   // Probes `member` until it is reached, or until set_view(). Replaces the probe of its node.
   void start_probe(MemberId member, const std::string& address);
 

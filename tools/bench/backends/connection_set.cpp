@@ -45,7 +45,7 @@ void ConnectionSet::advance_delay_lines() {
       each.line.append_bytes(now + each.delay, {each.output.data(), each.output.size()});
       each.output.clear();
     }
-    each.line.send_due_bytes(now, [&](std::string_view bytes) {
+    each.line.send_due_bytes(now, [&](std::string_view bytes, transport::SendPriority) {
       outputs_[node].append(bytes);
       unsent_nodes_ |= get_node_bit(node);
     });
