@@ -4,6 +4,7 @@
 
 #include "posix/clock.hpp"
 #include "posix/signals.hpp"
+#include "runtime/packet_hold.hpp"
 
 namespace interlock::detail {
 namespace {
@@ -55,8 +56,8 @@ bool SendThread::is_sending(MonotonicTime now) const {
   return queue_.is_open() && now - step_time_.load() < kMaxUnpreemptedCall;
 }
 
-bool SendThread::run_queued_call() {
-  const bool has_sent = queue_.send_next();
+bool SendThread::run_queued_call(MonotonicTime queue_time_limit) {
+  const bool has_sent = queue_.send_next(queue_time_limit);
   return wakers_.wake_next_futex() || has_sent;
 }
 
@@ -124,12 +125,14 @@ void SendThread::run_calls() {
   }
   queue_.open();
   LoadMeter load{now};
+  Duration hold_time{};
+  queue_.take_counts();
   for (unsigned idle_step_count = 0; may_run();) {
     // Each store costs the engine a cache miss.
     if (now - step_time_.load(std::memory_order_relaxed) >= kStepTimeResolution) {
       step_time_.store(now, std::memory_order_relaxed);
     }
-    const bool has_sent = run_queued_call();
+    const bool has_sent = run_queued_call(hold_time == Duration() ? kNever : now - hold_time);
     const Duration send_time = has_sent ? posix::read_boot_clock() - now : Duration();
     // A single packet of high priority precedes the read. If most packets have it, the reads would
     // starve, and the engine would have to make them.
@@ -142,8 +145,13 @@ void SendThread::run_calls() {
     if (!has_worked || now - start_time > kMaxUnpreemptedCall) {
       preemptions_.record_step(start_time, now);
     }
-    if (load.add_time(send_time, now, threshold_percent_) == false) {
-      return;
+    const LoadMeter window = load;
+    if (const std::optional<bool> is_loaded = load.add_time(send_time, now, threshold_percent_)) {
+      if (!*is_loaded) {
+        return;
+      }
+      hold_time = choose_packet_hold_time(queue_.take_counts(), window.busy_time,
+                                          now - window.window_start);
     }
   }
 }

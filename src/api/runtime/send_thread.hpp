@@ -48,7 +48,8 @@ class SendThread {
     Duration busy_time{};
   };
 
-  bool run_queued_call();
+  // For `queue_time_limit`, see SendQueue::send_next().
+  bool run_queued_call(MonotonicTime queue_time_limit = kNever);
   bool is_sending(MonotonicTime now) const;
   void update_threshold();
   void run_thread();

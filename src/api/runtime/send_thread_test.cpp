@@ -5,6 +5,7 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
+#include "runtime/packet_hold.hpp"
 #include "runtime/testing/cluster_fixture.hpp"
 #include "session/completion_ring.hpp"
 #include "transport/testing/transport_fixture.hpp"
@@ -71,6 +72,18 @@ TEST_F(SendThreadTest, EngineMakesCallsOfPreemptedThread) {
     run_step();
     EXPECT_TRUE(sleeper.wait_for_wakeup());
   }
+}
+
+TEST(PacketHoldTest, NeedsSaturationAndPacketsOfHighPriority) {
+  // A packet takes 10 µs, so 1,600 submissions would fill 16 ms.
+  const auto choose_hold_time = [](std::uint32_t submission_count,
+                                   std::uint32_t high_priority_packet_count) {
+    return choose_packet_hold_time(
+        {submission_count, /*packet_count=*/900, high_priority_packet_count}, 9ms, 16ms);
+  };
+  EXPECT_EQ(choose_hold_time(1700, 300), kPacketHoldTime);
+  EXPECT_EQ(choose_hold_time(1500, 300), Duration());
+  EXPECT_EQ(choose_hold_time(1700, 200), Duration());
 }
 
 using SendThreadStreamTest = transport::TransportFixture;

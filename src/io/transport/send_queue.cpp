@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "posix/clock.hpp"
+
 namespace interlock::transport {
 
 void SendQueue::open() {
@@ -17,16 +19,17 @@ void SendQueue::close() {
     const std::lock_guard lock(mutex_);
     is_open_ = false;
   }
-  while (send_channel()) {
+  while (send_channel(kNever)) {
   }
 }
 
-bool SendQueue::send_channel() {
+bool SendQueue::send_channel(MonotonicTime queue_time_limit) {
   std::unique_lock lock(mutex_);
-  if (channels_.empty()) {
+  SendChannel* const next_channel = pop_channel(queue_time_limit);
+  if (next_channel == nullptr) {
     return false;
   }
-  SendChannel& channel = pop_channel();
+  SendChannel& channel = *next_channel;
   // Once the queue is closed, nobody else would send the bytes that were submitted meanwhile.
   do {
     channel.take_submitted_bytes();
@@ -48,18 +51,32 @@ bool SendQueue::send_channel() {
   return true;
 }
 
-SendChannel& SendQueue::pop_channel() {
-  auto next = get_high_priority_count() != 0 && overtake_count_ < kMaxOvertakeCount
-                  ? std::ranges::find(channels_, SendPriority::high, &SendChannel::priority_)
-                  : channels_.end();
-  if (next == channels_.end()) {
-    next = channels_.begin();
+SendChannel* SendQueue::pop_channel(MonotonicTime queue_time_limit) {
+  const bool is_oldest_due = oldest_queue_time_.load(std::memory_order_relaxed) < queue_time_limit;
+  const auto overtaker =
+      get_high_priority_count() != 0 && (!is_oldest_due || overtake_count_ < kMaxOvertakeCount)
+          ? std::ranges::find(channels_, SendPriority::high, &SendChannel::priority_)
+          : channels_.end();
+  if (overtaker == channels_.end() && !is_oldest_due) {
+    return nullptr;
   }
-  overtake_count_ = next == channels_.begin() ? 0 : overtake_count_ + 1;
-  SendChannel& channel = **next;
-  channels_.erase(next);
-  has_channels_.store(!channels_.empty(), std::memory_order_relaxed);
+  SendChannel* const channel = overtaker != channels_.end() ? *overtaker : channels_.front();
+  overtake_count_ = channel == channels_.front() || !is_oldest_due ? 0 : overtake_count_ + 1;
+  ++counts_.packet_count;
+  counts_.high_priority_packet_count += channel->priority_ == SendPriority::high ? 1 : 0;
+  erase_channel(*channel);
   return channel;
+}
+
+void SendQueue::erase_channel(SendChannel& channel) {
+  std::erase(channels_, &channel);
+  oldest_queue_time_.store(channels_.empty() ? kNever : channels_.front()->queue_time_,
+                           std::memory_order_relaxed);
+}
+
+SendCounts SendQueue::take_counts() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(counts_, {});
 }
 
 void SendQueue::set_priority(SendChannel& channel, SendPriority priority) {
@@ -72,8 +89,11 @@ void SendQueue::set_priority(SendChannel& channel, SendPriority priority) {
 
 void SendQueue::push_channel(SendChannel& channel) {
   channel.state_ = SendChannel::State::queued;
+  channel.queue_time_ = posix::read_boot_clock();
   channels_.push_back(&channel);
-  has_channels_.store(true, std::memory_order_relaxed);
+  if (channels_.size() == 1) {
+    oldest_queue_time_.store(channel.queue_time_, std::memory_order_relaxed);
+  }
 }
 
 SendChannel::~SendChannel() { leave_queue(); }
@@ -112,6 +132,7 @@ bool SendChannel::submit_bytes(ByteQueue& plaintext, SendPriority priority) {
     return false;
   }
   has_submitted_ = true;
+  ++queue_.counts_.submission_count;
   plaintext.move_bytes_to(submitted_bytes_);
   queue_.set_priority(*this, std::max(priority_, priority));
   if (state_ == State::idle) {
@@ -130,8 +151,7 @@ bool SendChannel::leave_queue() {
     sched_yield();
     lock.lock();
   }
-  std::erase(queue_.channels_, this);
-  queue_.has_channels_.store(!queue_.channels_.empty(), std::memory_order_relaxed);
+  queue_.erase_channel(*this);
   queue_.set_priority(*this, SendPriority::normal);
   state_ = State::idle;
   is_stalled_.store(false, std::memory_order_relaxed);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/byte_queue.hpp"
+#include "base/time.hpp"
 #include "posix/adaptive_mutex.hpp"
 #include "transport/record_layer.hpp"
 #include "transport/send_priority.hpp"
@@ -12,6 +13,12 @@
 namespace interlock::transport {
 
 class SendChannel;
+
+struct SendCounts {
+  std::uint32_t submission_count = 0;
+  std::uint32_t packet_count = 0;
+  std::uint32_t high_priority_packet_count = 0;
+};
 
 // The channels that have bytes to send, by priority and then by age. It starts closed, and then
 // accepts nothing. Whoever opens it calls send_next() until it closes it. Thread-safe.
@@ -25,8 +32,13 @@ class SendQueue {
   void close();
   bool is_open() const { return is_open_.load(std::memory_order_relaxed); }
 
-  // Makes one send() for the next channel. Returns false if there is none. Never blocks.
-  bool send_next() { return has_channels_.load(std::memory_order_relaxed) && send_channel(); }
+  // Makes one send() for the next channel. Returns false if there is none. Never blocks. A channel
+  // of normal priority counts only if it was queued before `queue_time_limit`, on the boot clock.
+  bool send_next(MonotonicTime queue_time_limit = kNever) {
+    return has_channel(queue_time_limit) && send_channel(queue_time_limit);
+  }
+  // Returns the counts since the previous call.
+  SendCounts take_counts();
   // Returns the number of channels whose unsent bytes have SendPriority::high.
   int get_high_priority_count() const {
     return high_priority_count_.load(std::memory_order_relaxed);
@@ -35,17 +47,23 @@ class SendQueue {
  private:
   friend class SendChannel;
 
-  bool send_channel();
-  // These three need mutex_.
-  SendChannel& pop_channel();
+  bool has_channel(MonotonicTime queue_time_limit) const {
+    return get_high_priority_count() != 0 ||
+           oldest_queue_time_.load(std::memory_order_relaxed) < queue_time_limit;
+  }
+  bool send_channel(MonotonicTime queue_time_limit);
+  // These four need mutex_.
+  SendChannel* pop_channel(MonotonicTime queue_time_limit);
+  void erase_channel(SendChannel& channel);
   void push_channel(SendChannel& channel);
   void set_priority(SendChannel& channel, SendPriority priority);
 
   // Guards this queue and its channels. It is not held during send().
   alignas(64) posix::AdaptiveMutex mutex_;
-  std::atomic<bool> has_channels_ = false;
+  std::atomic<MonotonicTime> oldest_queue_time_ = kNever;  // Of the first of channels_.
   std::atomic<int> high_priority_count_ = 0;
   int overtake_count_ = 0;  // Of the first of channels_.
+  SendCounts counts_;
   std::deque<SendChannel*> channels_;
   // The owner reads it in each iteration, so it shares no cache line with the fields above.
   alignas(64) std::atomic<bool> is_open_ = false;
@@ -102,9 +120,10 @@ class SendChannel {
   alignas(64) bool has_submitted_ = false;  // Since the last reclaim_bytes().
   // Set in State::stalled. The owner reads it after each input, and state_ would be a cache miss.
   std::atomic<bool> is_stalled_ = false;
-  // These three are guarded by the queue's mutex.
+  // These four are guarded by the queue's mutex.
   alignas(64) State state_ = State::idle;
   SendPriority priority_ = SendPriority::normal;  // The highest of submitted_bytes_.
+  MonotonicTime queue_time_;
   ByteQueue submitted_bytes_;
   alignas(64) posix::AdaptiveMutex socket_mutex_;
   alignas(64) ByteQueue taken_bytes_;

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "posix/clock.hpp"
 #include "transport/testing/transport_fixture.hpp"
 
 namespace interlock::transport {
@@ -106,8 +107,8 @@ class SendPriorityTest : public testing::Test {
   }
 
   // Returns the index of the link that has received bytes, or -1.
-  int send_packet() {
-    queue_.send_next();
+  int send_packet(MonotonicTime queue_time_limit = kNever) {
+    queue_.send_next(queue_time_limit);
     const auto* link = std::ranges::find_if(links_, [](const Link& each) {
       std::array<char, 256> buffer{};
       return recv(each.sockets[1].get(), buffer.data(), buffer.size(), 0) > 0;
@@ -139,6 +140,23 @@ TEST_F(SendPriorityTest, BoundsOvertakesOfOldestChannel) {
     EXPECT_EQ(send_packet(), count < SendQueue::kMaxOvertakeCount ? 1 : 0);
   }
   EXPECT_EQ(send_packet(), 1);
+}
+
+TEST_F(SendPriorityTest, HoldsOnlyRecentBytesOfNormalPriority) {
+  const MonotonicTime start_time = posix::read_boot_clock();
+  for (const int link_index : {0, 1, 2}) {
+    submit_byte(link_index, SendPriority::normal);
+  }
+  EXPECT_EQ(send_packet(start_time), -1);
+  submit_byte(2, SendPriority::high);
+  EXPECT_EQ(send_packet(start_time), 2);
+  EXPECT_EQ(send_packet(start_time), -1);
+  EXPECT_EQ(send_packet(posix::read_boot_clock() + 1ns), 0);
+
+  const SendCounts counts = queue_.take_counts();
+  EXPECT_EQ(counts.submission_count, 4U);
+  EXPECT_EQ(counts.packet_count, 2U);
+  EXPECT_EQ(counts.high_priority_packet_count, 1U);
 }
 
 TEST_F(SendPriorityTest, ReclaimedBytesLoseTheirPriority) {
