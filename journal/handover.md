@@ -69,3 +69,14 @@ leave now gives up its handover once its own locks have blocked requests through
 - A survivor that has mastered more than its share for a while does not return all that memory (WAIT-12). In its test, the survivor mastered all 300,000 resources from the ninth restart on, probably because the restarted nodes stayed demoted. The growth is in its pools, not in the heap.
 - A resource with 50,000 locks is suspended and transferred in one step.
 - A release that is buffered can be overtaken by its node's next request for that name. An acknowledged release cannot.
+
+## Rounds on a slow network
+
+On [16 machines](where-the-time-goes.md) with a round trip of 2 ms, a leave of 4 million resources took 131 and 145 s. The leaver's engine was 20% busy once the load had ended, and the rate
+did not rise: a round moved 256 resources, and took about 8 ms. So "one round at a time is enough" was wrong for such a network.
+
+| Option | Verdict |
+|---|---|
+| Several rounds in flight | Not built. Replies, sealed resources and suspended locks would each need a round number. |
+| Always 1,024 resources | Not built. On a fast network it would lengthen the engine's steps fourfold, and those decide p99 there. |
+| **256 for each 1.5 ms of the previous round trip, up to 1,024** | Chosen. A step grows only where the round trip is several times longer than it. |

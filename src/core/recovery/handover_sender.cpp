@@ -9,8 +9,11 @@ namespace {
 constexpr Duration kMinRoundTimeout = std::chrono::milliseconds(25);
 constexpr Duration kMaxRoundTimeout = std::chrono::seconds(2);
 constexpr Duration kHandoverRetryDelay = std::chrono::milliseconds(100);
-// A round selects about 64 resources per destination by default, and at most a background slice.
+// A round selects about 64 resources per destination by default, and at most a background slice
+// for each kRoundTripPerBackgroundSlice that the previous round took, up to a whole slice. So a
+// slow network gets larger rounds, at no larger share of the engine's time.
 constexpr std::uint32_t kSelectionsPerSlice = 16;
+constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500);
 
 }  // namespace
 
@@ -89,10 +92,13 @@ void HandoverSender::run_timers() {
 void HandoverSender::select_resources() {
   const std::uint32_t slice_size = (context_.slice_size - 1) / kSelectionsPerSlice + 1;
   const auto select = [this](PoolIndex resource) { select_resource(resource); };
+  const std::int64_t max_count =
+      context_.get_background_slice_size() *
+      std::max<std::int64_t>(1, longest_round_trip_ / kRoundTripPerBackgroundSlice);
   const auto is_full = [&] {
     return selected_count_ >=
-           std::min(context_.get_background_slice_size(),
-                    slice_size * std::max(1, std::popcount(selected_destinations_)));
+           std::min<std::int64_t>(max_count,
+                                  slice_size * std::max(1, std::popcount(selected_destinations_)));
   };
   selected_count_ = selected_destinations_ = 0;
   for (std::uint32_t count = 0; count < kSelectionsPerSlice && !is_full(); ++count) {

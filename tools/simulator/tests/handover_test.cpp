@@ -93,6 +93,39 @@ TEST_F(HandoverTest, MovesResourceWhoseLocksNeedSeveralMessages) {
   EXPECT_EQ(get_statistics(0).mastered_lock_count, kLockCount);
 }
 
+class WideHandoverTest : public TakeoverTest {
+ protected:
+  static constexpr NodeId kWideNodeCount = 16;
+
+  static ClusterOptions make_wide_options() {
+    ClusterOptions options = make_options();
+    options.node_count = kWideNodeCount;
+    options.network.min_delay = options.network.max_delay = 3ms;
+    return options;
+  }
+  WideHandoverTest() : TakeoverTest(make_wide_options()) {}
+};
+
+// With slice_size=32, rounds of one background slice would move 8 resources per 12 ms, and take 1.8
+// s.
+TEST_F(WideHandoverTest, RoundsGrowWithRoundTrip) {
+  constexpr int kResourceCount = 1200;
+  for (int index = 0; index < kResourceCount; ++index) {
+    request_unchecked_lock(1, make_name(kFailingNode, (kFailingNode + 1 + index % 15) % 16),
+                           Mode::PR);
+  }
+  cluster_.run_for(100ms);
+  const auto count_locks = [this] {
+    return cluster_.get_engine(kFailingNode).get_statistics().mastered_lock_count;
+  };
+  ASSERT_EQ(count_locks(), kResourceCount);
+
+  injector_.drain_node(kFailingNode);
+  cluster_.wait_until([&] { return count_locks() < kResourceCount; });
+
+  EXPECT_TRUE(cluster_.get_scheduler().run_until([&] { return count_locks() == 0; }, 700ms));
+}
+
 // WAIT-6.
 TEST_F(HandoverTest, PromotedNodeMastersItsShareBesideDemotedNode) {
   constexpr int kResourceCount = 3000;
