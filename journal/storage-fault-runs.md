@@ -1,7 +1,7 @@
 # Faults of voters and of Ceph under load
 
 All runs have [stamps](storage-stamps.md). Every process of a run shared three CPUs and one disk of a host with a load of 50 to 150. So *peak* here is what
-those CPUs carry, and not a full-size load. Separate machines and power cuts were not tested.
+those CPUs carry, and not a full-size load. The exception is [the last section](#power-cuts-on-separate-machines).
 
 ## Each voter in turn
 
@@ -48,3 +48,27 @@ None of 22,281 confirmed bookings was lost, and nobody was evicted.
 The demo passed `kill-and-pause`, `cold-start`, `kill-during-recovery` and `kill-during-repair`. Its scenario `restore` needs an image file.
 One seed of each check of `scripts/check-sqlite` passed: `kills --faults=8`, `random-sql --statements=1000`, `growth --rounds=50`, `io-faults --rounds=1`,
 `read-faults --cases=10` and `histories --transactions=300`.
+
+## Power cuts on separate machines
+
+One host cannot show what a power cut does to unsynced data of Ceph and the voters, so one run at bc3606d2 used four VMs. Each of three storage hosts had a voter, a monitor and an OSD, with the
+[recommended settings](../docs/reference/ceph.md#failures). The fourth had three nodes and the clients. A power cut kills a host's programs without closing their connections, and drops its unsynced writes.
+
+24 Python sessions made durable writes under a lock, about 230 a second, which is far below peak. Nine ran the `PreparedLoad` of `tests/support`, about 11 transactions a second, while three tried to take
+those locks. Three more requested conflict-free locks. Each cut lasted 12 s, and the next began after Ceph was clean again.
+
+| Fault, in this order | Longest write, s | Longest conflict-free grant, ms |
+|---|--:|--:|
+| None | 0.34 | 24 |
+| Power cut of host 0, which then answered with resets | 3.1 | 27 |
+| Power cut of host 1, which stayed silent | 3.4 | 29 |
+| The same for host 2 | 3.9 | 18 |
+| Host 0 destroyed | 5.6 | 21 |
+| An empty voter on its replacement, which voted after 33 ms | 0.35 | 26 |
+
+Until then no client saw an error, and no node was evicted. The 5.6 s exceed the 5 s that those settings give for a pause: that host also had a monitor, which the manual advises against.
+
+Then the nodes were killed under load, and all storage hosts lost their power 1 s later. The destroyed host's OSD and monitor had not been replaced, so Ceph started with two replicas.
+The nodes' first start ended with `Ceph has not opened disk.rbd_image within 12 s`, while the OSDs were still starting. Their second start succeeded.
+
+**Nothing confirmed was lost.** All 65,123 confirmed writes were read back. Each of 372 prepared transactions had exactly its locks, and excluded others. None of 2,746 ended ones had returned. Four were in doubt, and each was whole or absent.
