@@ -190,6 +190,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [From 8 to 64 nodes](cluster-size.md) | Record |
 | [The `national` workload, and a longer round trip](national-workload.md) | Record |
 | [The steady state of `national`](national-steady-state.md) | Record |
+| [Where a request of `national` spends its time](national-steady-latency.md) | Record |
 | [`national` at full size](national-at-size.md) | Record |
 | [Where the time goes: `national` on 16 machines](where-the-time-goes.md) | Record |
 | [Slow runs without a fault](slow-runs-without-fault.md) | Record |
