@@ -101,5 +101,30 @@ TEST_P(StepSizeTest, QueryVisitsHoldersInSlices) {
 
 INSTANTIATE_TEST_SUITE_P(OnOneResource, StepSizeTest, testing::Bool());
 
+// All requests arrive within one step, so no slice runs between them.
+TEST(DeferredRequestTest, BacklogShrinksWithEachFurtherRequest) {
+  constexpr std::uint64_t kRequestCount = 200;
+  SimulatedCluster cluster({.node_count = 2, .engine = {.slice_size = 16}});
+  const auto request_locks = [&](std::string_view prefix) {
+    return cluster.call_engine(0, [&](Engine& engine) {
+      for (std::uint64_t index = 0; index < kRequestCount; ++index) {
+        const std::string name = fmt::format("@1/{}/{}", prefix, index);
+        EXPECT_TRUE(
+            engine.request_lock({.name = name, .mode = Mode::EX, .target = {.queue = 1}}).is_ok());
+      }
+      return engine.get_statistics().mastered_lock_count;
+    });
+  };
+  cluster.start_cluster();
+  cluster.crash_node(1, /*refuses_connections=*/true);
+  request_locks("resent");
+  const auto get_routed_count = [&] {
+    return cluster.get_engine(0).get_statistics().mastered_lock_count;
+  };
+  ASSERT_TRUE(cluster.get_scheduler().run_until([&] { return get_routed_count() != 0; }, 10s));
+  ASSERT_LT(get_routed_count(), kRequestCount);
+  EXPECT_EQ(request_locks("later"), 2 * kRequestCount);
+}
+
 }  // namespace
 }  // namespace interlock::simulator
