@@ -35,49 +35,60 @@ void DelegationPublisher::revoke_delegation(LockId delegation) {
   }
   const DelegationToken token = position->second;
   published_tokens_.erase(position);
-  table_.revoke_delegation(token);
-  // An idle session gives up all its fast locks, so that later scans omit it.
-  active_sessions_.scan_sessions([&](SessionState& session) {
-    transfer_locks(session, ActiveSessions::is_idle(session) ? 0 : token);
-  });
-  entries_[DelegationTable::get_index(token)] = {};
+  revoke_tokens({&token, 1});
 }
 
-void DelegationPublisher::revoke_all_delegations() {
-  if (published_tokens_.empty()) {
-    return;
+void DelegationPublisher::revoke_delegations(const std::function<bool(LockId)>& is_selected) {
+  std::vector<DelegationToken> tokens;
+  boost::unordered::erase_if(published_tokens_, [&](const auto& publication) {
+    const bool is_revoked = is_selected(publication.first);
+    if (is_revoked) {
+      tokens.push_back(publication.second);
+    }
+    return is_revoked;
+  });
+  if (!tokens.empty()) {
+    revoke_tokens(tokens);
   }
-  for (const auto& [delegation, token] : published_tokens_) {
+}
+
+void DelegationPublisher::revoke_tokens(std::span<const DelegationToken> tokens) {
+  for (const DelegationToken token : tokens) {
     table_.revoke_delegation(token);
+    entries_[DelegationTable::get_index(token)].is_revoked = true;
   }
-  active_sessions_.scan_sessions([&](SessionState& session) { transfer_locks(session, 0); });
-  for (const auto& [delegation, token] : published_tokens_) {
+  // An idle session gives up all its fast locks, so that later scans omit it.
+  active_sessions_.scan_sessions([&](SessionState& session) {
+    transfer_locks(session,
+                   ActiveSessions::is_idle(session) ? Selection::published : Selection::revoked);
+  });
+  for (const DelegationToken token : tokens) {
     entries_[DelegationTable::get_index(token)] = {};
   }
-  published_tokens_.clear();
 }
 
 void DelegationPublisher::transfer_lock(ClientState& client, SessionState& session,
                                         std::uint32_t slot_index) {
-  transfer_slot(client, session.block, session.block.fast_slots[slot_index], 0);
+  transfer_slot(client, session.block, session.block.fast_slots[slot_index], Selection::published);
 }
 
-void DelegationPublisher::transfer_locks(SessionState& session, DelegationToken token) {
+void DelegationPublisher::transfer_locks(SessionState& session, Selection selection) {
   for (FastSlot& slot : session.block.get_used_slots()) {
-    transfer_slot(session.port.owner, session.block, slot, token);
+    transfer_slot(session.port.owner, session.block, slot, selection);
   }
 }
 
 void DelegationPublisher::transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
-                                        DelegationToken token) {
+                                        Selection selection) {
   // Such a client has no fast path, so its slots say nothing.
   if (client.lockspace != kDefaultLockspace || client.is_revoked) [[unlikely]] {
     return;
   }
   const std::optional<FastLock> lock = slot.try_transfer([&](DelegationToken slot_token) {
     // A session may briefly hold a slot with an outdated token, until it checks that token again.
-    const bool is_selected = slot_token != 0 && (token == 0 || slot_token == token) &&
-                             entries_[DelegationTable::get_index(slot_token)].token == slot_token;
+    const Entry& entry = entries_[DelegationTable::get_index(slot_token)];
+    const bool is_selected = slot_token != 0 && entry.token == slot_token &&
+                             (entry.is_revoked || selection == Selection::published);
     if (is_selected) {
       ++block.transfer_count;
     }
@@ -120,7 +131,7 @@ void DelegationPublisher::add_lock(ClientState& client, const FastLock& lock) {
 void DelegationPublisher::transfer_client_locks(const ClientState& client) {
   for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
     if (session) {
-      transfer_locks(*session, 0);
+      transfer_locks(*session, Selection::published);
     }
   }
 }

@@ -17,7 +17,7 @@ class DelegationPublisher {
   // The engine has granted a lock under `delegation`.
   void record_grant(LockId delegation, const HashedName& name, Mode mode);
   void revoke_delegation(LockId delegation);
-  void revoke_all_delegations();
+  void revoke_delegations(const std::function<bool(LockId)>& is_selected);
   // Frees the entries that other delegations need. Called outside the engine.
   void revoke_displaced_delegations();
   // Transfers the lock in one slot, if it has one.
@@ -38,14 +38,17 @@ class DelegationPublisher {
     LockId delegation = LockId::none;
     DelegationToken token = 0;  // Not 0 while it is published.
     Mode mode = Mode::NL;
+    bool is_revoked = false;  // Its locks are being transferred.
     std::uint32_t grant_count = 0;
     std::uint32_t collision_count = 0;
   };
 
-  // `token` selects the locks; 0 selects those of every published delegation.
-  void transfer_locks(SessionState& session, DelegationToken token);
-  void transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot,
-                     DelegationToken token);
+  // The delegations whose locks are transferred.
+  enum class Selection : std::uint8_t { published, revoked };
+
+  void revoke_tokens(std::span<const DelegationToken> tokens);
+  void transfer_locks(SessionState& session, Selection selection);
+  void transfer_slot(ClientState& client, SessionBlock& block, FastSlot& slot, Selection selection);
   // Throws SessionError.
   void add_lock(ClientState& client, const FastLock& lock);
 

@@ -620,8 +620,8 @@ void Dispatcher::revoke_upgrade_right(void* notice_context) {
   context_.upgrades.revoke_offer(notice_context);
 }
 
-void Dispatcher::revoke_all_delegations() {
-  context_.publisher.revoke_all_delegations();
+void Dispatcher::revoke_delegations(const std::function<bool(LockId)>& is_selected) {
+  context_.publisher.revoke_delegations(is_selected);
   context_.upgrades.revoke_all_offers();
 }
 

@@ -107,7 +107,7 @@ class Dispatcher final : private RequesterObserver {
   void handle_delegated_grant(LockId delegation, const HashedName& name, Mode mode) override;
   void revoke_delegation(LockId delegation) override;
   void revoke_upgrade_right(void* notice_context) override;
-  void revoke_all_delegations() override;
+  void revoke_delegations(const std::function<bool(LockId)>& is_selected) override;
   void extend_view_lease(MonotonicTime expiry) override {
     context_.page.view_lease_expiry = expiry;
   }

@@ -192,6 +192,17 @@ TEST_P(FastPathTest, LockSurvivesDepartureOfMaster) {
   acquire_lock(2, kTable);
 }
 
+TEST_P(FastPathTest, LockStaysInSlotThroughDepartureOfAnotherNode) {
+  const auto [transaction, lock] = begin_with_fast_lock(Mode::PR);
+  const auto& block = detail::HandleAccess::get_client(get_node()).get_session()->get_block();
+  const std::uint64_t transfer_count = block.transfer_count;
+  EXPECT_OK(nodes_[2].leave());
+  if (nodes_[0].get_statistics().demotion_count == 0) {
+    EXPECT_EQ(block.transfer_count, transfer_count);
+  }
+  EXPECT_FALSE(is_free(1, kTable));
+}
+
 TEST_P(FastPathTest, RecallFindsLockInLastSlot) {
   constexpr std::uint32_t kSlotCount = detail::SessionBlock::kFastSlotCount;
   const detail::SessionBlock& block =

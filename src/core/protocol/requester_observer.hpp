@@ -1,6 +1,7 @@
 // What the requester tells a driver that keeps state of its own about locks and delegations.
 #pragma once
 
+#include <functional>
 #include <interlock/types.hpp>
 
 #include "base/name.hpp"
@@ -42,8 +43,11 @@ class RequesterObserver {
   virtual void revoke_upgrade_right(void* /*notice_context*/) {}
   // The driver uses no delegation and no upgrade right from `expiry` on.
   virtual void extend_view_lease(MonotonicTime /*expiry*/) {}
-  // Also revokes all upgrade rights.
-  virtual void revoke_all_delegations() {}
+  // Revokes each delegation for which is_selected(delegation) is true, and all upgrade rights.
+  virtual void revoke_delegations(const std::function<bool(LockId)>& /*is_selected*/) {}
+  void revoke_all_delegations() {
+    revoke_delegations([](LockId /*delegation*/) { return true; });
+  }
   // Whether the application awaits recovery_requested, or may still act on an earlier one.
   virtual bool is_recovery_handler_running() const { return true; }
   // Needs !is_recovery_handler_running(). The driver discards the recovery_requested of `failed`.

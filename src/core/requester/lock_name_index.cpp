@@ -14,15 +14,17 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
 
 }  // namespace
 
-[[gnu::noinline]] void LockNameIndex::index_oldest_locks(std::uint32_t count) {
+template <typename Predicate>
+void LockNameIndex::index_locks(std::uint32_t count, const Predicate& is_selected) {
   const auto get_slot = [this](std::uint32_t position) -> PoolIndex& {
     return recent_locks_[(last_generation_ + 1 - recent_count_ + position) % kMaxRecentCount];
   };
   for (std::uint32_t position = 0; position < count;) {
     boost::container::static_vector<std::pair<PoolIndex, std::uint64_t>, kInsertionBatchSize> batch;
     for (; position < count && batch.size() < batch.capacity(); ++position) {
-      if (const PoolIndex lock = std::exchange(get_slot(position), 0)) {
-        locks_.prefetch_record(get_slot(position + kInsertionBatchSize));
+      locks_.prefetch_record(get_slot(position + kInsertionBatchSize));
+      if (const PoolIndex lock = get_slot(position); lock != 0 && is_selected(lock)) {
+        get_slot(position) = 0;
         batch.emplace_back(lock, HashedName(locks_[lock].name.get_view()).hash);
         first_locks_.prefetch_slot(batch.back().second);
       }
@@ -31,7 +33,15 @@ std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15
       insert_lock(lock, name_hash);
     }
   }
+}
+
+[[gnu::noinline]] void LockNameIndex::index_oldest_locks(std::uint32_t count) {
+  index_locks(count, [](PoolIndex /*lock*/) { return true; });
   recent_count_ -= count;
+}
+
+void LockNameIndex::index_selected_locks(const std::function<bool(PoolIndex)>& is_selected) {
+  index_locks(recent_count_, is_selected);
 }
 
 void LockNameIndex::insert_lock(PoolIndex lock, std::uint64_t name_hash) {

@@ -1,6 +1,7 @@
 // This node's locks by the hash of their name, so that a new master can demand them without a scan.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/segmented_index.hpp"
@@ -41,6 +42,8 @@ class LockNameIndex {
     }
   }
   void index_recent_locks() { index_oldest_locks(recent_count_); }
+  // The same for those for which is_selected(lock) is true.
+  void index_selected_locks(const std::function<bool(PoolIndex)>& is_selected);
 
   // Calls visit(lock) for each lock whose name has `name_hash` and that is older than the latest
   // index_recent_locks(), and possibly for others. `visit` must not create or destroy a lock.
@@ -61,7 +64,10 @@ class LockNameIndex {
   }
 
   // The two dependent cache misses of visit_indexed_locks().
-  void prefetch_slot(std::uint64_t name_hash) const { first_locks_.prefetch_slot(name_hash); }
+  void prefetch_slot(std::uint64_t name_hash) const {
+    first_locks_.prefetch_slot(name_hash);
+    duplicate_lists_.prefetch_slot(name_hash);
+  }
   void prefetch_lock(std::uint64_t name_hash) const {
     locks_.prefetch_record(first_locks_.find_first(name_hash));
   }
@@ -78,6 +84,9 @@ class LockNameIndex {
   static constexpr std::uint32_t kOverflowBatchSize = 256;
   static_assert((kMaxGeneration + std::uint64_t{1}) % kMaxRecentCount == 0);
 
+  // Indexes the selected ones among the `count` oldest locks of the ring.
+  template <typename Predicate>
+  void index_locks(std::uint32_t count, const Predicate& is_selected);
   void index_oldest_locks(std::uint32_t count);
   void insert_lock(PoolIndex lock, std::uint64_t name_hash);
   void erase_lock(PoolIndex lock);
