@@ -7,3 +7,4 @@ interlock_add_component(dispatch
   LIBRARIES interlock_engine interlock_session interlock_transport)
 
 interlock_add_test(port_table SOURCES port_table_test.cpp LIBRARIES interlock_dispatch)
+interlock_add_test(round_sizer SOURCES round_sizer_test.cpp LIBRARIES interlock_dispatch)

@@ -12,9 +12,6 @@
 namespace interlock::detail {
 namespace {
 
-// The operations of one round, which the polled clients share, and each client's least share.
-constexpr std::size_t kRoundSize = 1024;
-constexpr std::size_t kMinShare = 16;
 // The operations of one lockspace in a reduced turn.
 constexpr std::size_t kReducedTurnSize = 32;
 constexpr std::uint32_t kCleanupSliceSize = 256;
@@ -23,10 +20,6 @@ constexpr Duration kMaxPolledIdleTime = std::chrono::microseconds(500);
 // An application that has not received a conversion between CW and PR for this long may be blocked
 // by another request. Its old mode then counts in deadlock detection, like any held mode.
 constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(500);
-
-std::size_t compute_client_share(std::size_t client_count) {
-  return std::max(kRoundSize / (client_count + 1), kMinShare);
-}
 
 bool may_cancel_request(OperationType type) {
   return type == OperationType::cancel || type == OperationType::cancel_requests ||
@@ -301,6 +294,9 @@ bool Dispatcher::run_operations() {
     }
   }
   const std::size_t operation_count = fair_share_.is_enabled() ? run_shared_round() : run_round();
+  if (operation_count >= RoundSizer::kMinShare) {
+    round_sizer_.record_round(context_.now, posix::read_boot_clock(), operation_count);
+  }
   std::erase_if(polled_connections_, [&](Connection* connection) {
     return (connection->client.is_closed ||
             context_.now - connection->activity_time > kMaxPolledIdleTime) &&
@@ -332,7 +328,7 @@ std::size_t Dispatcher::run_turn(Connection& connection, std::size_t max_count) 
 }
 
 std::size_t Dispatcher::run_round() {
-  const std::size_t share = compute_client_share(polled_connections_.size());
+  const std::size_t share = round_sizer_.compute_share(context_.now, polled_connections_.size());
   std::size_t operation_count = 0;
   for (Connection* const connection : polled_connections_) {
     operation_count += connection->client.is_closed ? 0 : run_turn(*connection, share);
@@ -348,7 +344,7 @@ std::size_t Dispatcher::run_round() {
   }
   context_.engine.set_reduced_lockspaces(fair_share_.get_reduced_lockspaces());
   resume_time_ = kNever;
-  const std::size_t share = compute_client_share(polled_connections_.size());
+  const std::size_t share = round_sizer_.compute_share(context_.now, polled_connections_.size());
   std::array<std::uint16_t, kMaxLockspaceCount> reduced_counts{};
   std::size_t operation_count = 0;
   for (Connection* const connection : polled_connections_) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "dispatch/dispatch_context.hpp"
+#include "dispatch/round_sizer.hpp"
 #include "transport/poller.hpp"
 
 namespace interlock::detail {
@@ -149,6 +150,7 @@ class Dispatcher final : private RequesterObserver {
   HandleBinding* find_binding(void* notice_context);
 
   DispatchContext context_;
+  RoundSizer round_sizer_;
   std::vector<EngineEvent>& events_ = context_.engine.get_events();
   transport::Poller& poller_;
   std::vector<std::unique_ptr<Connection>> connections_;  // As DispatchContext::clients.
