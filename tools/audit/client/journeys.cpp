@@ -11,8 +11,11 @@ constexpr int kJourneySessionCount = 8;
 constexpr int kSharedSeatSessionCount = 4;
 
 Task book_journey(Driver& driver, std::string_view name_prefix, Role role) {
-  const auto begin = static_cast<int>(driver.draw_below(kLegCount));
-  const auto end = begin + 1 + static_cast<int>(driver.draw_below(kLegCount - begin));
+  const bool is_plain_lock = driver.draw_below(4) == 0;  // All legs are the whole range.
+  const int begin = is_plain_lock ? 0 : static_cast<int>(driver.draw_below(kLegCount));
+  const int end = is_plain_lock
+                      ? kLegCount
+                      : begin + 1 + static_cast<int>(driver.draw_below(kLegCount - begin));
   const auto mode = static_cast<Mode>(driver.draw_below(6));
   TrackedTransaction transaction(driver);
   TrackedLock& lock = transaction.add_lock(
