@@ -84,6 +84,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Restoring requested names first](restore-on-demand.md) | In force, except its temporary index |
 | [No request waits for a scan](shard-changes.md) | In force |
 | [The backlog after a failure](failover-overload.md) | In force |
+| [Why the survivors stayed saturated](failover-cost.md) | In force |
 | [A window for releases](release-window.md) | In force |
 | [A second fault during a recovery](second-fault.md) | In force |
 | [Indirect waits in a long recovery](indirect-waits.md) | In force |
