@@ -303,8 +303,7 @@ void History::record_role(MemberId id, std::uint32_t epoch, bool is_demoted) {
   if (epoch == get_incarnation_number(id) || was_demoted) {
     return;
   }
-  member.demotion_time = model_.now.time;
-  member.demotion_epoch = epoch;
+  member.demotion_times[epoch] = model_.now.time;
   visit_locks([&](Lock& lock) {
     if (lock.request && lock.request->grantor == &member) {
       lock.request->grantor = nullptr;

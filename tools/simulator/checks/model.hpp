@@ -42,9 +42,8 @@ struct Member {
   bool is_demoted = false;
   std::uint32_t role_epoch = 0;       // Of its latest join, demotion or promotion.
   std::uint32_t installed_epoch = 0;  // Of its own view.
-  // When a node first installed its latest demotion, and the epoch of that.
-  TrueTime demotion_time{};
-  std::uint32_t demotion_epoch = 0;
+  // By epoch: when a node first installed each of its demotions.
+  std::map<std::uint32_t, TrueTime> demotion_times;
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
   bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }

@@ -82,12 +82,13 @@ class OrderChecker : public Checker {
                             const Request& earlier) const {
     const auto may_have_answered = [&](const auto& entry) {
       const Member& master = entry.second;
+      const auto demotion = master.demotion_times.upper_bound(request.epoch);
       return (&master == lock.owner ||
               (lock.owner->is_demoted && lock.masters.contains(master.id))) &&
-             request.epoch < master.demotion_epoch && earlier.queued &&
-             earlier.queued->time >= master.demotion_time &&
+             demotion != master.demotion_times.end() && earlier.queued &&
+             earlier.queued->time >= demotion->second &&
              request.submitted.time <=
-                 master.demotion_time + model_.get_max_true_duration(kMaxHandoverTime);
+                 demotion->second + model_.get_max_true_duration(kMaxHandoverTime);
     };
     return !(earlier.queued_event && earlier.queued_event->step < request.submitted.step) &&
            std::ranges::any_of(model_.members, may_have_answered);

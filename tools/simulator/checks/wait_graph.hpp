@@ -33,7 +33,8 @@ struct WaitScope {
   bool includes_request(const Lock& lock) const {
     return lock.request && lock.request->can_wait() && !lock.request->is_cancelled &&
            lock.request->get_start_time() <= latest_time &&
-           (lock.request->predecessor == nullptr || lock.request->queued) &&
+           (lock.request->predecessor == nullptr ||
+            (lock.request->queued && lock.request->queued->time <= latest_time)) &&
            lock.held_since.time <= latest_time && includes_member(*lock.owner);
   }
   // Whether `lock` has an undelivered grant, and is therefore first in a queue that is served no
