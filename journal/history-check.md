@@ -90,9 +90,9 @@ The original two cannot be examined, so they may have had other causes.
 | Report | What the masters' log shows | Change |
 |---|---|---|
 | `submission_order` of a conversion, by 1.2 s | Its node was the master, had just got a round trip of 0.67 s, and was demoted while the grant awaited its witness. The conversion had no `queued` event, and reached the successor 94 ms after the later one's call. | None to its limit. `submission_order_no_slow_link` counts the other cases by themselves. |
-| `wait_has_blocker`, on a private name | The master granted its own request, and was paused and demoted before the delivery. The successor queued the resent request behind the witness record of that void grant, for 3 ms. | The check excuses that in a rebuild, if the requester was impaired. It already did for conversions. |
+| `wait_has_blocker`, on a private name | The master granted its own request, and was paused and demoted before the delivery. The successor queued the resent request behind the witness record of that void grant, for 3 ms. | The check excuses that in a rebuild, if the requester was paused or cut off and the epoch changed. It already did for conversions. |
 | `own_locks_listed`: PW after a conversion from CW to PR | The run had just started. By the code, CW ends only after the process's earlier asynchronous writes, so the query was right. The writes of that moment were not recorded. | PW is accepted after such a conversion. |
-| `value_lasts` | An attached process converted down after its paused node's lease had ended. So the holder was fenced, and the value was rightly invalid. | An end after the lease may invalidate. |
+| `value_lasts` | An attached process converted down after its paused node's lease had ended. So the holder was fenced, and the value was rightly invalid. | An end after the last lease of that incarnation may invalidate. |
 | `timeout_on_time`, on a socket | The recorder discards unpolled outcomes when its connection ends, and then counted that poll as empty. | That poll no longer counts. |
 
 In the first four runs that reported `submission_order`, all 13 overtaken requests had a slow link. The worst case without one was 0.9 s. A later run had four of up to 1.08 s

@@ -79,7 +79,8 @@ Three kinds of frames still precede the marker:
 - A refusal of an unbound lock, which has no record to bind. It gives nobody precedence.
 - `Suspend` and `Resume`, whose round the epoch has cancelled. A late `Suspend` would count in the new epoch.
 - The grant of a delegation or reservation. An owner returns a bound reservation and sends the same lock again, so the held grant would then bind it to a dead handle.
-  A closed gate now refuses these requests, so such a grant was decided under the view lease.
+  A closed gate now refuses these requests, so such a grant was decided under the view lease. That refusal was first held too. A review showed that a request
+  with a prefetch then lost its position to one that came 50 ms later (`PrefetchedRequestStaysFirstWhileAnswersAreHeld`).
 
 The order check's excuse for the 100 ms had no lower bound: it covered any two requests before the node's demotion. It now needs the overtaken one to be queued after that demotion.
 

@@ -41,6 +41,7 @@ The rewrite closed three other gaps, which were found by reading or by the new t
 
 - A stall went unnoticed if no peer's first read contained a whole segment.
 - A read returns nothing while the send thread uses that socket, and the merge took that for an idle peer. It now ends the slice.
+  After 500 µs without a delivery it goes on without that peer, since a review showed that a preempted send thread would otherwise stop all input.
 - Operations without a time were bounded only by the 8,192. A client now takes part only with those that it had submitted before the merge.
 
 `load_benchmark` at `-O1`, with 3 nodes on 3 CPUs of a busy host and 3 million locks. A random node was paused for 20 ms about every 220 ms. Three alternating runs each:

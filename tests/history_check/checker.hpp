@@ -15,6 +15,8 @@ class Checker {
     for (const Entry& entry : entries) {
       (entry.type == kRequest ? requests_[entry.resource] : other_entries_[entry.type])
           .push_back(&entry);
+      int64_t& lease_end_ns = last_lease_ends_[entry.client->incarnation_key];
+      lease_end_ns = std::max(lease_end_ns, entry.client->lease_end_ns);
     }
     for (const Entry& entry : entries) {
       if (entry.is_adoption() || entry.type == kPurge || entry.type == kRetainedRelease) {
@@ -32,6 +34,9 @@ class Checker {
       const Interval interval{
           state->call_ns - kSecondNs / 2,
           (state->mode || state->flags ? state->get_last_time() : state->call_ns) + kSecondNs / 5};
+      if (previous && previous->token != state->token) {
+        epoch_changes_.push_back({previous->get_last_time(), state->call_ns});
+      }
       if (state->flags) {
         recovery_intervals_.push_back(interval);
       }
@@ -39,6 +44,7 @@ class Checker {
         rebuild_intervals_.push_back(interval);
       }
     }
+    epoch_changes_ = merge_intervals(epoch_changes_);
     recovery_intervals_ = merge_intervals(recovery_intervals_);
     rebuild_intervals_ = merge_intervals(rebuild_intervals_);
   }
@@ -174,7 +180,8 @@ class Checker {
                                 request->client->detach_ns < request->end_ns + 20 * kSecondNs &&
                                 request->client->heartbeat_ns < request->end_ns + kSecondNs;
       // An attached process can submit a down-conversion before it learns of its node's eviction.
-      const bool ends_after_lease = request->end_ns > request->client->lease_end_ns;
+      const bool ends_after_lease =
+          request->end_ns > last_lease_ends_[request->client->incarnation_key];
       if (request->mode >= kPW && may_be_granted &&
           (invalidates_value(*request) || may_lose_end || ends_after_lease)) {
         invalidations.push_back({request->call_ns, get_latest_end(*request)});
@@ -348,10 +355,10 @@ class Checker {
       }
       // In a rebuild, a conversion may get `queued` because of its own held mode, and a request of
       // a demoted master because of the witness record of its own void grant.
-      const Client& client = *request->client;
-      const bool is_impaired = has_overlap(client.impairments, request->call_ns, answer_ns) ||
-                               measure_overlap(client.slow_links, request->call_ns, answer_ns) != 0;
-      bool has_blocker = request->queued_ns && (request->has_flag(kConversion) || is_impaired) &&
+      const bool may_be_demoted =
+          has_overlap(request->client->impairments, request->call_ns, answer_ns) &&
+          has_overlap(epoch_changes_, request->call_ns, answer_ns);
+      bool has_blocker = request->queued_ns && (request->has_flag(kConversion) || may_be_demoted) &&
                          has_overlap(rebuild_intervals_, request->call_ns, answer_ns);
       for (int mode = kCR; mode <= kEX; ++mode) {
         has_blocker |=
@@ -745,6 +752,8 @@ class Checker {
   std::vector<Interval> recovery_intervals_,
       rebuild_intervals_;  // As any member reported them, with a margin.
   CheckResults results_;
+  std::vector<Interval> epoch_changes_;          // Each ends when a client first saw the new epoch.
+  std::map<uint32_t, int64_t> last_lease_ends_;  // By incarnation, among all of its clients.
 };
 
 }  // namespace history::checking

@@ -7,6 +7,9 @@ namespace {
 
 // Bounds the work of one loop iteration after a stall, in bytes.
 constexpr std::size_t kMaxMergeSliceSize = 1024 * 1024;
+// Bounds the wait for a socket that the send thread uses, since that thread may have been
+// preempted.
+constexpr Duration kMaxSocketWait = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -37,10 +40,11 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
   if (poller.has_deferred_input()) [[unlikely]] {
     has_stalled_ = true;
   } else {
-    merge_end_time_ = read_time_;
+    merge_end_time_ = progress_time_ = read_time_;
   }
   if (has_stalled_) [[unlikely]] {
     can_read_ = true;
+    can_wait_ = read_time_ - progress_time_ < kMaxSocketWait;
     list_next_segments();
   }
   for (std::size_t size = 0; !has_unread_input_ && !next_segments_.empty();) {
@@ -54,6 +58,7 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
     next_segments_.erase(earliest);
     size += kSegmentHeaderSize + peer.deliver_next_segment(now);
     add_next_segment(peer);
+    progress_time_ = read_time_;
   }
   poller.set_deferred_input(has_unread_input_ || !next_segments_.empty());
   for (auto& [member, peer] : peers) {
@@ -69,7 +74,7 @@ void InputMerger::add_next_segment(Peer& peer) {
   }
   if (arrival_time) {
     next_segments_.push_back({*arrival_time, &peer});
-  } else if (can_read_ && peer.has_unread_input()) {
+  } else if (can_read_ && can_wait_ && peer.has_unread_input()) {
     has_unread_input_ = true;
   }
 }

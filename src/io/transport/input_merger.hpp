@@ -34,7 +34,9 @@ class InputMerger {
   MonotonicTime read_time_;       // Follows the latest read.
   MonotonicTime start_time_;      // Of the latest deliver_segments().
   MonotonicTime merge_end_time_;  // The segments that arrived before it are read and merged.
+  MonotonicTime progress_time_;   // Of the start of the merge, or of its latest delivery.
   bool can_read_ = false;
+  bool can_wait_ = false;          // For a socket that another thread uses.
   bool has_unread_input_ = false;  // Another thread used a socket that may have the next segment.
   bool has_stalled_ = false;       // Before the latest deliver_segments().
 };

@@ -201,6 +201,18 @@ TEST_F(SubmissionOrderTest, UnawareDemotedNodeDoesNotGrantLaterRequestUnderDeleg
   expect_grants_in_order();
 }
 
+TEST_F(SubmissionOrderTest, PrefetchedRequestStaysFirstWhileAnswersAreHeld) {
+  injector_.disconnect_from_disk(0, 220ms);
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(0), false, 220ms);
+  cluster_.run_for(kMaxHandoverTime + 10ms);
+  client_.prefetch_lock(cluster_.get_member(1), kRow, Mode::EX);
+  submit_request(1);
+  cluster_.run_for(50ms);
+  submit_request(2);
+  cluster_.run_for(150ms);
+  expect_grants_in_order();
+}
+
 TEST_F(SubmissionOrderTest, MembersConfirmViewOfMasterWithoutDisk) {
   injector_.disconnect_from_disk(0, 200ms);
   cluster_.run_for(kMaxHandoverTime + 10ms);
