@@ -83,3 +83,31 @@ It had no violation, eviction or demotion, and kept all 400 prepared transaction
 A run of `deadlocks` with 1,500 session processes on those cores lost its connection during the check of the prepared transactions. The benchmark had probably ended; its logs were not kept.
 With 800 processes it ran to its end: 398,896 commits, no violation, and no abort but 20,333 deadlock victims. Of its 21,000 intended cycles, 669 had no victim and one had several, and one
 ticketing transaction was a victim. Late sessions may explain that, but no control without an upgrade was run.
+
+## The causes of the miss
+
+These runs had 32 cores, 8 nodes, 3 voters, and the benchmark of 0.4.0 at 300,000 requests/s. *New* is cdd4003b with a temporary patch that logs each engine step of over 4 ms.
+The short runs last 20 to 22 s, commit 1.0 to 1.1 million transactions, restart the voters and nodes 1 to 4, and check 5% of the names. Each figure is one run. No run had a violation or a refusal.
+
+| Releases | Session processes | Steal, s | Deadlock victims | Longest request, ms | p99 lock time, ms |
+|---|--:|--:|--:|--:|--:|
+| 0.4.0, no restart | 4,000 | 36, 6 | 47, 16 | 17, 18 | 6.0, 1.1 |
+| New, no restart | 4,000 | 23, 4 | 52, 8 | 17, 13 | 6.6, 1.1 |
+| 0.4.0 to 0.4.0 | 4,000 | 21 | 337 | 226 | 78 |
+| New to new | 4,000 | 33, 0.5 | 219, 93 | 111, 119 | 42, 27 |
+| New to new, 100,000 seats | 4,000 | 11 | 730 | 191 | 42 |
+| 0.4.0 to new | 4,000 | 22 | 2,273 | 1,374 | 522 |
+| New to new | 800 | 35 | 79 | 36 | 12 |
+| 0.4.0 to new | 800 | 32 | 64 | 28 | 10 |
+| The whole check, 105 s | 4,000 | 1 | 292 of 5.2 million | 112 | |
+
+The run with 1,374 ms had a demotion, and a conflict-free wait of 432 ms at 0.2 s, when every process still ran 0.4.0 and none had restarted. That was not traced.
+
+- **Every abort is a deadlock victim.** Two bookings of one seat convert from PR to EX, so `ticketing` has victims without any restart, and cannot meet the check's expectation of none.
+  But the nodes' restarts raise them from 12 to 68 per million, presumably since each stall lets more bookings overlap. The expectation was left as it is.
+- **The longest waits follow the load generator's processes.** At each leave it kills 500 at once, before the node is told to leave, and at each restart it forks as many. The host had 0 to 3% idle time at the leaves,
+  and the engines' longest steps lasted up to 19 ms, with at most 12 ms of CPU time. A twentieth of the seats did not shorten the waits, and a fifth of the processes did.
+  So the handover is not their main cause, but the target is not shown with 4,000 processes on one host. Separate hosts were not tried.
+- **One defect was the node's.** While 500 processes attached, the engine's thread slept several times for 20 to 33 ms in `memfd_create`. `perf` showed `expand_files` and `synchronize_rcu`:
+  Linux doubles the descriptor table on demand, and waits for a grace period if the process has threads. A node now grows the table before it joins. On three CPUs, the log had no such step afterwards.
+  0.4.0 still has this, so a rollback does. The longest conflict-free wait after each of four restarts was 58 to 70 ms with 0.4.0, and 26 to 55 ms in the new release's run with 33 s of steal. No run on 32 cores isolates this change.
