@@ -216,3 +216,16 @@ Two guesses were wrong:
 In seed 725943 a recovery handler adopted the entry of a failed adopter, a late snapshot then removed that entry because the adoption had
 been cancelled, and the keeper accepted a second claim. The handler's adoption now gets `retryable` if the entry is gone after the
 grant's barrier (`OrphanTest.RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption`).
+
+## All planted bugs before 0.5.0
+
+189 of 198 were caught in one run on a busy host. Before it, two tests had been tightened because later mechanisms masked their bugs: `dropped-request-awaits-flush` and `delegated-grant-without-lease`.
+
+| The other nine | Cause |
+|---|---|
+| `demand-precedes-repair` | It no longer compiled. The edit now follows the code. |
+| `registration-drops-clock` | Its seed failed without the bug, through an error of the order check that is now fixed. |
+| Two of `api/rollback-*` | `api_model_test` failed without the bug while the host was suspended, and passed afterwards. |
+| `orphan-hides-witnessed-adopter`, `bound-stops-stall-timer`, `trusts-records-across-skipped-epoch`, `stall-withdraws-guard`, `cancel-reaches-next-transaction` | **They escaped, and are not analyzed.** Either another mechanism masks each, or its test no longer reaches the race. |
+
+Seeds 308840 and 409576 reported a cycle of 2 s at the moment when it closed. The check dated the wait of a request in a sequence from its call, although its persistent predecessor had just been granted.

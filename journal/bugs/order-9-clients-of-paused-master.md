@@ -44,6 +44,9 @@ The rewrite closed three other gaps, which were found by reading or by the new t
   After 500 µs without a delivery it goes on without that peer, since a review showed that a preempted send thread would otherwise stop all input.
 - Operations without a time were bounded only by the 8,192. A client now takes part only with those that it had submitted before the merge.
 
+**The first version failed 3 of 12 runs of that test.** A pause that ends at `epoll_wait` starts a merge whose end precedes the pause. The next iteration used to begin another, but now continued that one,
+since 10,000 releases had filled its slice. Such a merge is now abandoned, and 32 runs pass. A pause in the few instructions between that clock reading and the operations still lets one ordinary round go first.
+
 `load_benchmark` at `-O1`, with 3 nodes on 3 CPUs of a busy host and 3 million locks. A random node was paused for 20 ms about every 220 ms. Three alternating runs each:
 
 | | Before | After |

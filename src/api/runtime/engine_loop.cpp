@@ -118,13 +118,16 @@ bool EngineLoop::run_iteration() {
   poller_.set_arrival_callback(std::bind_front(&Dispatcher::run_operations_before, &dispatcher_));
   poller_.dispatch_events(context_.now);
   poller_.set_arrival_callback(nullptr);
-  is_merging_ = poller_.has_deferred_input() || !dispatcher_.run_operations_before(merge_end_time_);
+  const bool is_finished =
+      !poller_.has_deferred_input() && dispatcher_.run_operations_before(merge_end_time_);
   const bool has_operations = dispatcher_.end_merge_slice();
-  if (is_merging_) {
+  // After a stall within this iteration, the events are incomplete and merge_end_time_ precedes the
+  // stall. The next iteration then begins a new merge.
+  const bool are_events_current = poll_time - start_time < transport::kMinInputStallDuration;
+  is_merging_ = !is_finished && are_events_current;
+  if (!is_finished) {
     return true;
   }
-  // After a stall within this iteration, the events are incomplete, and the next one merges again.
-  const bool are_events_current = poll_time - start_time < transport::kMinInputStallDuration;
   return (are_events_current && prepare_operations() && dispatcher_.run_operations()) ||
          has_operations;
 }
