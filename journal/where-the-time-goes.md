@@ -15,7 +15,7 @@ The latency targets cannot be met on this network. Processors differ by up to a 
 
     interlock bench --workload national --seed 7919 --warmup 3 --duration D --config cluster.toml --id I --json
 
-- `--regions 64` keeps the rate and the locks, and divides the hottest train's load by about 40. It separates that train's queue from everything else.
+- `--regions 64` keeps the rate and the locks, and divides the hottest train's load by about 30. It separates that train's queue from everything else.
 - Phases come from each node's log. The clocks agree within tens of ms. The times of a fault count from its schedule, which differs by up to 50 ms between hosts.
 - Each host sampled `/proc/stat`, `/proc/diskstats` and its threads' CPU times twice a second, and sent an ICMP echo to another every 40 ms.
 - A patch that was not committed summed the duration of the engine's iterations that had work. The rest of that thread's CPU time is spinning.
@@ -72,5 +72,5 @@ Cores of 8, on the median machine.
    But other values of `max_packet_rate` were worse, probably because the tunnels then queue: the median lock time was 55 ms at 4,000, 38 at 8,000, 56 at 20,000 and 55 at 60,000. `none` had 124 ms, and a p99 of 700.
 3. **At twice the rate, the engine thread is the limit.** It was 77 to 99% busy, and the cluster carried 2.76 million requests/s. The three machines with the most steal queued their transactions for up to 13 s.
 4. **A leave was bound by round trips.** Its rounds [now grow](handover.md#rounds-on-a-slow-network).
-5. **A machine with steal is demoted and promoted repeatedly,** three times in 40 s. One such demotion in a steady run caused 5,899 `queue_overload` refusals. Another, during the rebuild, raised p99 from 0.2 to 1.7 s for 4 s.
+5. **A machine with steal is demoted and promoted repeatedly,** three times in 40 s. One such demotion in a steady run came with 5,899 `queue_overload` refusals. Another, during the rebuild, raised p99 from 0.2 to 1.7 s for 4 s.
 6. **The benchmark was slow on this network.** Its load phase took 100 s with 256 requests in flight, and a demoted host took three minutes to publish its results. Both are fixed.
