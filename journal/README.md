@@ -198,4 +198,6 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Measurements of commit abe284a](measurements-abe284a.md) | Record |
 | [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |
 | [Measurements of version 0.2.0](measurements-0.2.0.md) | Record |
+| [Measurements of version 0.3.2](measurements-0.3.2.md) | Record |
 | [Measurements of version 0.5.0](measurements-0.5.0.md) | Record |
+| [Measurements of single features](measurements-features.md) | Record |

@@ -18,7 +18,7 @@ masters, stay as short as one turn. A lockspace that is alone has no limit.
 ## Measurements
 
 All runs had two nodes and both clients on 3 CPUs, while other work kept the host's load average between 37 and 150. The bookings' p99 alone
-ranged from 1.0 to 6.3 ms, so no run settles a factor of 2. No booking was refused in any run. docs/performance.md has the last series.
+ranged from 1.0 to 6.3 ms, so no run settles a factor of 2. No booking was refused in any run. [The last series](measurements-features.md#lockspaces) is recorded apart.
 
 - **A large transaction ended in slices of 1,024 locks,** which no turn bounded. Beside another lockspace they now have 64. The noise hid the effect.
 - **A hand-over to the engine's thread blocks the socket's thread.** With hand-overs in short turns, a flood raised the bookings' median 0.9 to 2.4 times.

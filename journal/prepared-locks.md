@@ -82,7 +82,7 @@ A release build, 4 embedded nodes on 5 CPUs of a loaded host, and 2 million pers
 | Rejoin: longest unrelated request, ms | 4,290 | 13 |
 | Cold start: first grant, s | lost | 2.5 |
 
-On a quiet host with 8 nodes, [three runs](../docs/performance.md#prepared-transactions) met every target but memory. So the 132 ms above, and waits of up to 2.4 s
+On a quiet host with 8 nodes, [three runs](measurements-features.md#prepared-transactions) met every target but memory. So the 132 ms above, and waits of up to 2.4 s
 on 3 CPUs at `-O1`, were probably a shortage of CPU. The keeper's crash took 2.0 to 2.1 s to recover, and a cold start's rebuild 4.6 to 5.3 s.
 
 Plain locks are as fast as before. These are 10b1764 and 089eeda8, alternating, with `ticketing --seed 7919 --names hashed --duration 4`:

@@ -73,4 +73,5 @@ Cores of 8, on the median machine.
 3. **At twice the rate, the engine thread is the limit.** It was 77 to 99% busy, and the cluster carried 2.76 million requests/s. The three machines with the most steal queued their transactions for up to 13 s.
 4. **A leave was bound by round trips.** Its rounds [now grow](handover.md#rounds-on-a-slow-network).
 5. **A machine with steal is demoted and promoted repeatedly,** three times in 40 s. One such demotion in a steady run came with 5,899 `queue_overload` refusals. Another, during the rebuild, raised p99 from 0.2 to 1.7 s for 4 s.
-6. **The benchmark was slow on this network.** Its load phase took 100 s with 256 requests in flight, and a demoted host took three minutes to publish its results. Both are fixed.
+6. **The benchmark was slow on this network.** Its load phase took 100 s with 256 requests in flight, which is fixed. After one run, the hosts took three minutes to exchange their results. I blamed a demoted host's
+   round trips for each published block, and batched those (14e42a6f). **That guess was wrong:** the delay recurred. A host with steal reads about 30,000 blocks with one call to its engine each, at 6 ms per call. That is not fixed, and affects no figure.
