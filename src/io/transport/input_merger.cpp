@@ -40,11 +40,12 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
   if (poller.has_deferred_input()) [[unlikely]] {
     has_stalled_ = true;
   } else {
-    merge_end_time_ = progress_time_ = read_time_;
+    merge_end_time_ = read_time_;
+    wait_start_time_.reset();
   }
   if (has_stalled_) [[unlikely]] {
     can_read_ = true;
-    can_wait_ = read_time_ - progress_time_ < kMaxSocketWait;
+    can_wait_ = !wait_start_time_ || read_time_ - *wait_start_time_ < kMaxSocketWait;
     list_next_segments();
   }
   for (std::size_t size = 0; !has_unread_input_ && !next_segments_.empty();) {
@@ -58,7 +59,10 @@ void InputMerger::deliver_segments(MonotonicTime now, std::map<MemberId, Peer>& 
     next_segments_.erase(earliest);
     size += kSegmentHeaderSize + peer.deliver_next_segment(now);
     add_next_segment(peer);
-    progress_time_ = read_time_;
+    wait_start_time_.reset();
+  }
+  if (has_unread_input_ && !wait_start_time_) [[unlikely]] {
+    wait_start_time_ = posix::read_boot_clock();
   }
   poller.set_deferred_input(has_unread_input_ || !next_segments_.empty());
   for (auto& [member, peer] : peers) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "transport/peer.hpp"
@@ -34,7 +35,8 @@ class InputMerger {
   MonotonicTime read_time_;       // Follows the latest read.
   MonotonicTime start_time_;      // Of the latest deliver_segments().
   MonotonicTime merge_end_time_;  // The segments that arrived before it are read and merged.
-  MonotonicTime progress_time_;   // Of the start of the merge, or of its latest delivery.
+  // When has_unread_input_ first ended a slice, unless a segment has been delivered since.
+  std::optional<MonotonicTime> wait_start_time_;
   bool can_read_ = false;
   bool can_wait_ = false;          // For a socket that another thread uses.
   bool has_unread_input_ = false;  // Another thread used a socket that may have the next segment.
