@@ -219,13 +219,24 @@ grant's barrier (`OrphanTest.RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption
 
 ## All planted bugs before 0.5.0
 
-189 of 198 were caught in one run on a busy host. Before it, two tests had been tightened because later mechanisms masked their bugs: `dropped-request-awaits-flush` and `delegated-grant-without-lease`.
+One run on a busy host caught 189 of 198. Before it, two tests had been tightened because later mechanisms masked their bugs: `dropped-request-awaits-flush` and `delegated-grant-without-lease`.
+Eight of the other nine are caught now, and one was harmless and is deleted. The 189 were not run again.
 
-| The other nine | Cause |
-|---|---|
-| `demand-precedes-repair` | It no longer compiled. The edit now follows the code. |
-| `registration-drops-clock` | Its seed failed without the bug, through an error of the order check that is now fixed. |
-| Two of `api/rollback-*` | `api_model_test` failed without the bug while the host was suspended, and passed afterwards. |
-| `orphan-hides-witnessed-adopter`, `bound-stops-stall-timer`, `trusts-records-across-skipped-epoch`, `stall-withdraws-guard`, `cancel-reaches-next-transaction` | **They escaped, and are not analyzed.** Either another mechanism masks each, or its test no longer reaches the race. |
+Four had ended with an error. `demand-precedes-repair` no longer compiled, and the seed of `registration-drops-clock` failed without the bug, through an error of the order check.
+For two of `api/rollback-*`, `api_model_test` failed without the bug while the host was suspended. Five had escaped:
+
+| Bug | Why it escaped | What catches it |
+|---|---|---|
+| `orphan-hides-witnessed-adopter` | A guard has its own rule now, and the test's guard had ended before the crash. | `RetainsWitnessedLockOfAdopterBesideLockOfFormerHolder`: a second, deferred guard delays the keeper's reply, so the former holder restores its lock. |
+| `bound-stops-stall-timer` | A `StallNotice` also ends the request, at an age of 8.5 s. | Its test adds a later request, which only the master can refuse within 1 s. |
+| `trusts-records-across-skipped-epoch` | The test's name kept its witness, so no grant could bypass that node. | `TrustsNoRecordsIfWitnessChangedInSkippedEpoch`. The disk must return before the links, which deliver every view. |
+| `stall-withdraws-guard` | The keeper repeats its oldest guard at once, and a master keeps its own replaced lock in NL. | `OutlastsStallBehindAnotherDeferredGuard`: the second guard is repeated only after the first one's grant. |
+| `cancel-reaches-next-transaction` | It is harmless. | Deleted. |
+
+The deleted edit left a handle's record in the state `transaction` instead of `ended`, if the transaction ended without the engine. Nothing can observe that:
+
+1. `make_next_handle` adds 1 to the generation in both states, and `ClientTransaction::begin` has stored that generation. So a late cancel names no later transaction.
+2. Only `has_live_owner` distinguishes the two states, for the owner of a record in the state `lock`. A lock gets that state by a request, which announces its transaction,
+   or by a transfer, which changes `transfer_count`. Both set `needs_engine`, and the edit then stored `ended` too.
 
 Seeds 308840 and 409576 reported a cycle of 2 s at the moment when it closed. The check dated the wait of a request in a sequence from its call, although its persistent predecessor had just been granted.

@@ -79,6 +79,37 @@ TEST(OrphanGuardTest, OutlastsStallWhileItsMasterDefersIt) {
   EXPECT_FALSE(cluster.get_scheduler().run_until(is_uncovered, 12s));
 }
 
+// The keeper would repeat a withdrawn second guard only after the first one's grant. Node 2 takes
+// the names over, and is not their holder.
+TEST(OrphanGuardTest, OutlastsStallBehindAnotherDeferredGuard) {
+  ScriptedCluster cluster(
+      {.node_count = 3,
+       .engine = {.membership = {.timing = {.lease_period = 10s}}, .slice_size = 1}});
+  ClientTransaction& transaction = cluster.begin_transaction(0);
+  for (const std::string_view name : {"@1/first", "@1/second"}) {
+    const ClientLock& lock =
+        cluster.request_lock(transaction, name, Mode::PR, {.persistent = true});
+    ASSERT_EQ(cluster.wait_for_outcome(lock), StatusCode::ok);
+  }
+  cluster.get_injector().crash_node(1, true);
+  cluster.run_for(500ms);
+  cluster.get_client().end_transaction(transaction, {.orphan = true});
+  const Engine& master = cluster.get_engine(2);
+  cluster.run_for(9s);
+  cluster.wait_until(
+      [&] { return master.get_rebuild_progress().phase == RebuildPhase::recovering; });
+
+  // One message at a time, since a batch can both open and close the gap.
+  cluster.get_network().hold_link(0, 2);
+  cluster.run_for(5ms);
+  ASSERT_NE(cluster.get_network().get_message_count(0, 2), 0);
+  for (int count = 0; count < 20; ++count) {
+    cluster.get_network().deliver_next_message(0, 2);
+    cluster.run_for(1ms);
+    ASSERT_GE(master.get_statistics().mastered_lock_count, 2);
+  }
+}
+
 TEST_F(OrphanTest, OutlastsAdopterWhoseLastMessagesReachOnlyDemotedMember) {
   const ClientTransaction& prepared = cluster_.create_orphans("@2/row");
   injector_.demote_node(3);

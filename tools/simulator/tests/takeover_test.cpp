@@ -506,6 +506,36 @@ TEST_F(TakeoverTest, TrustsNoRecordsFromBeforeSkippedEpoch) {
   EXPECT_FALSE(is_granted_at_once(1, name_, Mode::EX));
 }
 
+// Node 2 is the witness only in the epoch that node 0 skips, so node 0 has no record of the lock.
+TEST_F(TakeoverTest, TrustsNoRecordsIfWitnessChangedInSkippedEpoch) {
+  ShardMap map_without_witness;
+  map_without_witness.assign_shards(0b1011);
+  std::string name;
+  do {
+    name = make_name(kFailingNode, 2);
+  } while (map_without_witness.find_witness(get_shard(HashedName(name)), kFailingNode) != 0);
+  injector_.demote_node(2);
+  cluster_.wait_until_stable();
+  const std::uint32_t first_epoch = get_view().epoch;
+  const View& other_view = cluster_.get_engine(1).get_membership().get_view();
+  // The disk returns first, since the links would deliver every view.
+  injector_.disconnect_from_disk(0, 200ms);
+  injector_.cut_links(0b1110, get_node_bit(0), false, 400ms);
+  injector_.promote_node(2);
+  cluster_.run_for(80ms);
+  acquire_lock(kFailingNode, name, Mode::EX);
+  injector_.pause_node(kFailingNode, 600ms);
+  for (const NodeId node : {kFailingNode, NodeId{2}}) {
+    injector_.demote_node(node);
+    cluster_.wait_until([&] { return other_view.is_demoted(node); });
+  }
+  ASSERT_EQ(get_view().epoch, first_epoch);
+  cluster_.wait_until([&] { return get_view().epoch == other_view.epoch; });
+  cluster_.run_for(250ms);
+
+  EXPECT_FALSE(is_granted_at_once(1, name, Mode::EX));
+}
+
 class LateEvictionTest : public TakeoverTest {
  protected:
   static ClusterOptions make_late_eviction_options() {
@@ -523,6 +553,39 @@ TEST_F(LateEvictionTest, RefusesRequestThatBoundDelaysTooLong) {
   cluster_.run_for(9500ms);
 
   EXPECT_EQ(writer.outcome, StatusCode::retryable);
+
+  // A StallNotice ends only old requests, so the master must refuse this one.
+  const ClientLock& later_writer = request_lock(1, name_, Mode::EX);
+  cluster_.run_for(1s);
+  EXPECT_EQ(later_writer.outcome, StatusCode::retryable);
+}
+
+// The keeper's reply to node 1 waits for the guard of `stalled_name`, which waits for node 2. So
+// node 1 still restores the lock that node 3 has adopted.
+TEST_F(LateEvictionTest, RetainsWitnessedLockOfAdopterBesideLockOfFormerHolder) {
+  const std::string stalled_name = make_name(2, 0);
+  ClientTransaction& transaction = cluster_.begin_transaction(1);
+  const RequestOptions persistent{.persistent = true};
+  // The keeper places the guards in reverse order.
+  const ClientLock& stalled =
+      cluster_.request_lock(transaction, stalled_name, Mode::PR, persistent);
+  const ClientLock& orphan = cluster_.request_lock(transaction, name_, Mode::EX, persistent);
+  acquire_lock(2, stalled_name, Mode::PR);
+  ASSERT_EQ(cluster_.wait_for_outcome(orphan), StatusCode::ok);
+  ASSERT_EQ(cluster_.wait_for_outcome(stalled), StatusCode::ok);
+  injector_.pause_node(2, 4s);
+  injector_.demote_node(2);
+  cluster_.run_for(200ms);
+  client_.end_transaction(transaction, {.orphan = true});
+  cluster_.run_for(20ms);
+  const RequestOptions adoption{.persistent = true, .adopt_orphan = true};
+  const ClientLock& adopter = request_lock(kFailingNode, name_, Mode::EX, adoption);
+  cluster_.run_for(20ms);
+  ASSERT_EQ(adopter.outcome, StatusCode::ok);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.run_for(5s);
+
+  EXPECT_FALSE(is_granted_at_once(1, name_, Mode::CW));
 }
 
 // The node hears every member, so it sees no failure itself.
