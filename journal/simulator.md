@@ -220,10 +220,13 @@ grant's barrier (`OrphanTest.RecoveryHandlerDoesNotAdoptEntryOfCancelledAdoption
 ## All planted bugs before 0.5.0
 
 One run on a busy host caught 189 of 198. Before it, two tests had been tightened because later mechanisms masked their bugs: `dropped-request-awaits-flush` and `delegated-grant-without-lease`.
-Eight of the other nine are caught now, and one was harmless and is deleted. The 189 were not run again.
+Seven of the other nine are caught now, one was harmless and is deleted, and `registration-drops-clock` is **not caught**. The 189 were not run again.
 
 Four had ended with an error. `demand-precedes-repair` no longer compiled, and the seed of `registration-drops-clock` failed without the bug, through an error of the order check.
-For two of `api/rollback-*`, `api_model_test` failed without the bug while the host was suspended. Five had escaped:
+For two of `api/rollback-*`, `api_model_test` failed without the bug while the host was suspended. Three are caught in a second run. With `registration-drops-clock`,
+no seed from 0 on failed before two searches were stopped, after 8 minutes on one thread and 4 minutes on eight. Five other messages carry the clock too, and may mask it.
+
+Five had escaped:
 
 | Bug | Why it escaped | What catches it |
 |---|---|---|
