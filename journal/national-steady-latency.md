@@ -15,7 +15,7 @@ or by its 15th percentile on a contended host. Runs on different VMs differ by 4
 
 ## The limit
 
-Bookings are 3.6% of the transactions, and 55 to 85% of the slowest 1%. The others are mostly enquiries that wait for a booking's page. **So p99 is a typical booking**, at about the 80th percentile of bookings.
+Bookings are 3.6% of the transactions, and usually 50 to 85% of the slowest 1%. The others are mostly enquiries that wait for a booking's page. **So p99 is a typical booking**, at about the 80th percentile of bookings.
 
 | Part | Count | ms |
 |---|--:|--:|
@@ -108,6 +108,19 @@ The engine must never wait for an application thread.
 
 Two changes in f60817af were not timed by themselves. Fields that the engine reads in each iteration no longer share a cache line with those that the send thread writes. And a send thread whose probe
 finds its core shared tries again within 80 ms instead of 8 s, since a profile of a failover showed saturated nodes whose send thread was off.
+
+## Whole runs
+
+**The gain in p99 is not established by separate runs.** Each cell lists p99 in ms, in the order of the runs.
+
+| Runs | 6c0890a1 | With the changes |
+|---|---|---|
+| 12 or 16 million locks, 1.5 to 3 s, without link-time optimization | 5.4, 6.6, 6.2, 5.6, 6.6 | 6.8, 5.2, 5.7 |
+| 64 million locks, 5 s, alternating with 9c16260f | 39, 6.1, 6.7 | 281 with 1,255 refusals; 5.3; overloaded, with 42,220 refusals |
+| `ticketing` at 3 million/s, in the same series | 22.5, 1.08, 1.00 | 2.04, 1.10, 0.89 |
+
+The last two rows had a contended host. The vCPUs waited 156, 0 and 63 s in the three rounds of 6c0890a1, and 203, 9 and 23 s in those of 9c16260f. A round had further runs, so the wait of one run is unknown.
+**The overloaded run is unexplained**, and three runs cannot show whether 9c16260f collapses more easily. It also has [other changes](failover-cost.md). If it does, test the shorter pause between the send thread's probes first.
 
 ## Wrong guesses
 
