@@ -176,6 +176,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [History checker](history-checker.md) | In force |
 | [The history check, and three leads](history-check.md) | In force |
 | [The independent audit](audit.md) | In force |
+| [The independent check of 0.5.0](independent-check-0.5.0.md) | Record |
 | [Random API calls against a model](api-model-test.md) | In force |
 | [Fuzzing](fuzzing.md) | In force |
 | [Checking the SQLite extension from outside](sqlite-checks.md) | In force |
