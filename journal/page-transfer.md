@@ -74,5 +74,5 @@ The median at 100 µs now meets the target (290) in each run. Its p99, 341 to 1,
 
 A stopping node woke the threads of its own process by writing to the first word of every block of their segment. Page blocks have no wait word, so that
 overwrote 4 bytes of a page that a thread was copying. The first fix discarded a page whose copy ended after the stop. That answered rightly but kept the data race,
-and ThreadSanitizer reported it in about one leave of 25 under page load. Now the client lists the blocks that have a wait word, and the node wakes only those.
-The same load then passed 75 leaves.
+and ThreadSanitizer reported it in about one leave of 25 under page load. Now the client marks the blocks that have a wait word, and the node wakes only those.
+The same load then passed 75 leaves. The marks were first a list under a mutex, and a thread that stalled in a signal handler then delayed the first call of every other. They are now a bitmap.

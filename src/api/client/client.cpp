@@ -173,8 +173,11 @@ std::uint32_t Client::allocate_block() {
 }
 
 std::uint32_t Client::allocate_ring_block() {
-  const std::lock_guard lock(channel_->ring_block_mutex);
-  return channel_->ring_blocks.emplace_back(allocate_block());
+  const std::uint32_t index = allocate_block();
+  if (!channel_->ring_blocks.empty()) {
+    channel_->ring_blocks[index / 64] |= std::uint64_t{1} << (index % 64);
+  }
+  return index;
 }
 
 void Client::ring_doorbell() const { ::eventfd_write(channel_->doorbell.get(), 1); }

@@ -107,21 +107,16 @@ posix::FileDescriptor ClientState::take_descriptor(std::uint64_t tag) {
 }
 
 void ClientState::wake_all_threads() noexcept {
-  const auto wake_thread = [this](std::uint32_t block_index) {
-    WaitWord& word = channel->segment.get_block<CompletionRingHeader>(block_index).wait_word;
-    if (word.take_waiter() == WaitState::futex) {
-      WaitWord::wake(word.get_address());
-    }
-  };
-  if (!is_attached()) {
-    const std::lock_guard lock(channel->ring_block_mutex);
-    std::ranges::for_each(channel->ring_blocks, wake_thread);
-    return;
-  }
-  // A thread that the engine does not know yet wakes by its own timeout.
-  for (std::uint32_t index = 1; index < reader.get_sessions().size(); ++index) {
-    if (reader.get_sessions()[index]) {
-      wake_thread(index);
+  // A thread of an attached process that the engine does not know yet wakes by its own timeout.
+  const std::uint32_t block_count =
+      is_attached() ? reader.get_sessions().size() : channel->header.last_block + 1;
+  for (std::uint32_t index = 1; index < block_count; ++index) {
+    if (is_attached() ? reader.get_sessions()[index] != nullptr
+                      : ((channel->ring_blocks[index / 64] >> (index % 64)) & 1) != 0) {
+      WaitWord& word = channel->segment.get_block<CompletionRingHeader>(index).wait_word;
+      if (word.take_waiter() == WaitState::futex) {
+        WaitWord::wake(word.get_address());
+      }
     }
   }
 }

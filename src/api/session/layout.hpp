@@ -8,7 +8,6 @@
 #include <sys/eventfd.h>
 
 #include <memory>
-#include <mutex>
 #include <string_view>
 #include <vector>
 
@@ -197,10 +196,10 @@ struct ClientChannel {
   posix::FileDescriptor doorbell;  // An eventfd that wakes the engine.
   Segment segment;
   ClientHeader& header = segment.get_block<ClientHeader>(0);
-  // The blocks that start with a CompletionRingHeader. A client adds each before it waits on it.
-  // They are not in the segment, so only an embedded node sees them.
-  std::vector<std::uint32_t> ring_blocks;
-  std::mutex ring_block_mutex;
+  // One bit for each block that starts with a CompletionRingHeader. The client sets it before it
+  // waits on that block. Empty for an attached client, whose node could not read it.
+  std::vector<std::atomic<std::uint64_t>> ring_blocks =
+      std::vector<std::atomic<std::uint64_t>>(segment.is_shared() ? 0 : kMaxBlockCount / 64 + 1);
 };
 
 }  // namespace interlock::detail

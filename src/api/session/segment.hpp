@@ -25,6 +25,7 @@ class Segment {
   static posix::FileDescriptor create_file();
 
   std::uint32_t get_block_count() const { return block_count_; }
+  bool is_shared() const { return is_shared_; }
 
   // The segment stays usable. Needs that block 0 has been used, and is not thread-safe.
   posix::FileDescriptor take_file() { return std::move(file_); }
