@@ -4,6 +4,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 
+#include "protocol/reserved_names.hpp"
+
 namespace interlock {
 namespace {
 
@@ -56,10 +58,16 @@ void RetainedLockService::answer_query(MemberId sender, const RetainedLockQuery&
                                 report.next_cursor && report.locks.size() < kMaxReportedLockCount;
        ++count) {
     report.next_cursor = queues_.get_locks().scan(*report.next_cursor, 1, [&](PoolIndex lock) {
-      if (const MasterLock& record = queues_.get_lock(lock); record.owner == query.owner) {
-        report.locks.push_back({std::string(resources_[record.resource].name.get_view()),
-                                record.held_mode.value_or(Mode::NL), record.is_persistent,
-                                decode_range(queues_.get_range(lock))});
+      const MasterLock& record = queues_.get_lock(lock);
+      if (record.owner != query.owner) {
+        return;
+      }
+      // A handler can adopt every lock that it lists.
+      const std::string_view name = resources_[record.resource].name.get_view();
+      if (!is_reserved_name(context_.view.lockspaces.remove_tag(name),
+                            context_.view.protocol_version)) {
+        report.locks.push_back({std::string(name), record.held_mode.value_or(Mode::NL),
+                                record.is_persistent, decode_range(queues_.get_range(lock))});
       }
     });
   }
