@@ -61,6 +61,66 @@ The two further demotions in the first pause were not traced, and the host does 
 It committed 5,247,907 transactions at 299,771 requests/s, had no eviction or demotion, and kept all 400 prepared transactions. It aborted 897, where it expects none, and does not print their causes.
 `ticketing` has deadlock victims without any fault, so that expectation may be wrong. The longest request took 233 ms (target 50), and the longest conflict-free one 72 ms. The p99 lock time was 53 ms.
 
+## The manual's tables at e1fd4386
+
+Three rounds of `scripts/benchmark --update-manual --repeats 1`, with the cases' own seeds, and 13, 5 and 108 s of steal in about 265 s each. `stall/starve` refused 3,894, 0 and 1,357 transactions,
+and `thrashing-pause` 33,653, 24,932 and 41,145. Without admission, that case left about 185,000 unfinished. *None* means that aborts decide the percentile; that run's kind of abort was not printed.
+
+| Case | Figure | Round 1 | 2 | 3 |
+|---|---|--:|--:|--:|
+| `targets/peak/interlock` | `transaction_lock_time_us.p99` | 496 | 561 | 528 |
+| `targets/peak/valkey` | `transaction_lock_time_us.p99` | 1,384 | 1,548 | 1,409 |
+| `targets/triple/interlock` | `transaction_lock_time_us.p99` | 791 | 733 | 1,524 |
+| `targets/triple/valkey` | `transaction_lock_time_us.p99` | 4,620 | 3,621 | 5,407 |
+| `rows/3072/interlock` | `requests_per_s` | 3,908,200 | 3,820,060 | 3,291,250 |
+| `rows/512/2-shards/valkey` | `requests_per_s` | 1,962,710 | 2,157,580 | 1,475,410 |
+| `rows/3072/interlock` | `request_latency_us.p99` | 856 | 803 | 1,401 |
+| `rows/512/2-shards/valkey` | `request_latency_us.p99` | 557 | 578 | 569 |
+| `traces/tree-index/interlock` | `transaction_lock_time_us.p99` | 256 | 293 | 725 |
+| `traces/tree-index/valkey` | `transaction_lock_time_us.p99` | 815 | 795 | 1,442 |
+| `socket/depth-64/8-nodes-wait` | `requests_per_s` | 385,654 | 466,418 | 362,450 |
+| `socket/depth-64/valkey` | `requests_per_s` | 550,661 | 602,410 | 487,805 |
+| `targets/peak/interlock` | `messages_per_request` | 1.31 | 1.31 | 1.31 |
+| `targets/peak/valkey` | `messages_per_request` | 4 | 4 | 4 |
+| `targets/peak/interlock` | `bytes_per_lock` | 317 | 318 | 319 |
+| `targets/peak/valkey` | `bytes_per_lock` | 195 | 195 | 194 |
+| `stall/kill/hashed` | `stall_seconds` | 43 | 42 | 53 |
+| `stall/kill/hashed` | `conflict_free_request_latency_us.max` | 17,653 | 16,675 | 22,411 |
+| `stall/pause/hashed` | `stall_seconds` | 930 | 837 | 784 |
+| `stall/pause/hashed` | `conflict_free_request_latency_us.max` | 33,551 | 38,252 | 37,908 |
+| `stall/kill-handler/hashed` | `stall_seconds` | 61,681 | 62,178 | 58,874 |
+| `stall/kill-handler/hashed` | `conflict_free_request_latency_us.max` | 17,072 | 14,349 | 22,679 |
+| `stall/flapping/hashed` | `stall_seconds` | 451 | 672 | 786 |
+| `stall/flapping/hashed` | `conflict_free_request_latency_us.max` | 38,624 | 36,476 | 34,102 |
+| `stall/starve/hashed` | `stall_seconds` | 639 | 491 | 883 |
+| `stall/starve/hashed` | `conflict_free_request_latency_us.max` | 29,257 | 38,773 | 22,953 |
+| `stall/drop/hashed` | `stall_seconds` | 59 | 56 | 73 |
+| `stall/drop/hashed` | `conflict_free_request_latency_us.max` | 33,365 | 75,298 | 35,168 |
+| `contention/flash-sale/hashed` | `commits_per_s` | 74,883 | 74,883 | 74,883 |
+| `contention/flash-sale/hashed/off` | `commits_per_s` | 74,883 | 74,883 | 74,881 |
+| `contention/flash-sale/hashed` | `unrelated.transaction_lock_time_us.p99` | 848 | 463 | 1,606 |
+| `contention/index-build/hashed` | `commits_per_s` | 49,204 | 49,200 | 49,204 |
+| `contention/index-build/hashed/off` | `commits_per_s` | 49,220 | 49,246 | 49,229 |
+| `contention/index-build/hashed` | `unrelated.transaction_lock_time_us.p99` | 3,588 | 11,272 | 16,908 |
+| `contention/thrashing-pause/hashed` | `commits_per_s` | 66,436 | 68,616 | 64,563 |
+| `contention/thrashing-pause/hashed/off` | `commits_per_s` | 27,834 | 28,330 | 28,421 |
+| `contention/thrashing-pause/hashed` | `unrelated.transaction_lock_time_us.p99` | 41,157 | 9,437 | 80,216 |
+| `sessions/peak/queue/hashed` | `transaction_lock_time_us.p99` | 606 | 557 | 602 |
+| `sessions/peak/workers/hashed` | `transaction_lock_time_us.p99` | 815 | 627 | 2,277 |
+| `sessions/peak/threads/hashed` | `transaction_lock_time_us.p99` | 1,442 | 1,163 | 6,291 |
+| `sessions/peak/processes/hashed` | `transaction_lock_time_us.p99` | 39,322 | none | 23,593 |
+| `sessions/peak/socket/hashed` | `transaction_lock_time_us.p99` | 637,534 | 383,779 | 1,426,060 |
+| `sqlite/disjoint/1-nodes-default` | `commits_per_s` | 602 | 574 | 556 |
+| `sqlite/disjoint/8-nodes-default` | `commits_per_s` | 296 | 303 | 239 |
+| `sqlite/disjoint/1-nodes` | `commits_per_s` | 592 | 583 | 534 |
+| `sqlite/disjoint/8-nodes` | `commits_per_s` | 1,884 | 1,936 | 1,694 |
+| `sqlite/disjoint/stock` | `commits_per_s` | 4,635 | 4,818 | 4,682 |
+| `sqlite/contended/1-nodes-default` | `commits_per_s` | 606 | 582 | 614 |
+| `sqlite/contended/8-nodes-default` | `commits_per_s` | 300 | 292 | 268 |
+| `sqlite/contended/1-nodes` | `commits_per_s` | 642 | 602 | 566 |
+| `sqlite/contended/8-nodes` | `commits_per_s` | 313 | 294 | 260 |
+| `sqlite/contended/stock` | `commits_per_s` | 4,955 | 4,800 | 4,595 |
+
 ## Not run
 
-A leave, partition or join of `national`; the cases of `scripts/benchmark`; and the benchmarks of pages, ranges, lockspaces, prepared transactions and 200,000 deadlocks.
+The benchmarks of pages, ranges, lockspaces, prepared transactions and 200,000 deadlocks.

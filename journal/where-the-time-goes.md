@@ -75,3 +75,54 @@ Cores of 8, on the median machine.
 5. **A machine with steal is demoted and promoted repeatedly,** three times in 40 s. One such demotion in a steady run came with 5,899 `queue_overload` refusals. Another, during the rebuild, raised p99 from 0.2 to 1.7 s for 4 s.
 6. **The benchmark was slow on this network.** Its load phase took 100 s with 256 requests in flight, which is fixed. After one run, the hosts took three minutes to exchange their results. I blamed a demoted host's
    round trips for each published block, and batched those (14e42a6f). **That guess was wrong:** the delay recurred. A host with steal reads about 30,000 blocks with one call to its engine each, at 6 ms per call. That is not fixed, and affects no figure.
+
+## Second series
+
+f5599922, which has [short rounds](failover-cost.md), [writers' packets first](national-steady-latency.md) and the larger handover rounds. **The hosts were much more contended, so this series does not compare with the first.**
+One set of machines was abandoned, because two had 40% of steal. On the next, one run without a fault had a median of 52 ms and a p99 of 240. One crash had 98,000 refusals and waits of 20 s, on a machine with 55% of steal, and a pause was cut off.
+Ten machines were then added, and the 16 with the least steal in a probe of 6 s were kept. In each later run, the median machine still lost 0.3 to 1.8 cores, and the worst 2.2 to 4.1.
+
+Seconds after the fault, for half of the survivors, 90%, and the last. The load ended 16 s after the fault, or 36 s in the first crash. All runs but the first pause had further demotions.
+
+| Run, with `--regions 64` | p99 before | Demotion or eviction | Longest conflict-free wait | End of the rebuild | Survivors' refusals |
+|---|--:|---|---|---|--:|
+| Limit for a crash; a pause | 0.04 | 0.003; 0.135 | 0.01; 0.145 | 1.8 | 0 |
+| Crash | 0.45 | 0.15, 0.17, 0.19 | 0.35, 0.37, 0.37 | 74.5, 74.7, 75.0 | 0 |
+| Crash | 0.18 | 0.13, 0.15, 0.15 | 0.35, 0.38, 0.38 | 25.8, 25.9, 26.0 | 0 |
+| Crash | 1.14 | 0.10, 0.14, 0.14 | 2.29, 2.36, 2.36 | after the run | 2,006 |
+| Pause | 0.37 | 0.16, 0.17, 0.19 | 0.35, 0.41, 0.43 | 19.8, 19.9, 20.0 | 0 |
+| Pause | 1.41 | 0.15, 0.17, 0.17 | 1.28, 1.32, 1.34 | 36.7, 36.8, 36.9 | 38,664 |
+| Pause | 0.32 | 0.14, 0.17, 0.21 | 0.36, 0.40, 0.47 | 28.7, 28.8, 28.9 | 0 |
+
+The phases have almost no tail, because every member waits for the slowest one's report. The shares of CPU time were as in the first series, with engines 63 to 84% busy.
+
+![The first crash and the first pause](../docs/images/failover.png)
+
+    python3 -m tools.measurement.plot timeline journal/where-the-time-goes.tsv docs/images/failover.png
+
+| Without a fault | Million requests/s | Lock time: median, p99, ms | Request: median, p99, ms | ICMP median, ms | Aborts |
+|---|--:|---|---|--:|--:|
+| Interlock | 1.47 | 55, 4,060 | 0.5, 129 | 2.6 | 0 |
+| The same at half the rate | 0.75 | 71, 1,082 | 0.0, 62 | 5.0 | 0 |
+| `--regions 64` | 1.49 | 66, 721 | 0.2, 56 | 4.3 | 7,309 |
+| The same at three times the rate | 2.62 | 1,325, none | 5.3, 143 | 5.2 | 467,016 |
+| Valkey | 1.49 | 173, 982 | 11.5, 81 | 10.9 | 0 |
+| `none` | 1.50 | 112, 755 | 7.5, 80 | 7.7 | 0 |
+
+Valkey and `none` send ten times the packets, which queue in the tunnels. No request conflicts in them. All of Interlock's aborts were `queue_overload` refusals. At three times the rate, the median engine was 97% busy.
+
+### Two failures
+
+- **One iteration of an engine took 23 s.** In the third crash, a survivor with 49% of steal was demoted 1.8 s after the kill. Its longest iterations then took 0.1, 0.56, 23 and 18 s, the last two at 100% of user time with
+  almost no steal. It was evicted. Its page cache's thread kept running. No profile exists, and the cause is unknown. The first series had no iteration over 0.1 s under load.
+- **The rolling restart did not finish within 1,000 s,** so it has no report. One node began to leave every 32 s, on the guess that a leave now takes about 35 s. The first ended after about 270 s, so most of the nodes were leaving at once, and
+  the longest took about 9 minutes. All 16 rejoined without an eviction, through over 100 epochs and 28 demotions. Each epoch cancels a round, and resources move to nodes that leave next. So **the gain of the larger rounds is shown only in the simulator.**
+
+## What stands in the way
+
+- **The round trip and the hottest train,** on this network: p99 is 2 to 4 s with that train, and 0.17 s without it on the better machines, against a limit of 0.043.
+- **One engine thread per node,** from about 2.7 million requests/s, while over 3 of 8 cores are idle.
+- **A slow machine.** It keeps its share of the sessions, and every failover waits for its report.
+- **Detection and pacing.** A crash is noticed after 120 ms instead of 1, and the rebuild takes over ten times its limit.
+
+Not run: a network with a round trip of 100 µs, a rolling restart that waits for each node, and repeats of the runs without a fault.
