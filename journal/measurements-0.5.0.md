@@ -121,6 +121,63 @@ and `thrashing-pause` 33,653, 24,932 and 41,145. Without admission, that case le
 | `sqlite/contended/8-nodes` | `commits_per_s` | 313 | 294 | 260 |
 | `sqlite/contended/stock` | `commits_per_s` | 4,955 | 4,800 | 4,595 |
 
+## 54527e86 against 10b1764
+
+The commits ran alternately, with `$B` and `$X` as above. Steal was 31.9, 0.2 and 0.1 s in the rounds of 10b1764, and 4.0, 0.6 and 0.4 s in those of 54527e86, which include `national`.
+No single run had more than 3 s, except the first of `processes` at 10b1764.
+
+| Command | Figure | 10b1764 | 54527e86 |
+|---|---|---|---|
+| `$B` | p99, ms | 0.52, 0.34, 0.31 | 0.50, 0.42, 0.41 |
+| | Longest wait, ms | 3.8, 3.6, 3.6 | 3.8, 3.6, 3.7 |
+| | Aborts, all deadlock victims | 4, 3, 2 | 2, 1, 2 |
+| `$B $X` | p99, ms | 1.34, 1.18, 1.02 | 1.80, 1.29, 1.02 |
+| | Longest wait, ms | 11, 11, 11 | 14, 11, 11 |
+| | Aborts, all deadlock victims | 31, 32, 28 | 37, 36, 30 |
+| `$B $X --fault kill:3@1` | p99, ms | None in any run | 85, 497, 4.2 |
+| | Longest conflict-free wait, ms | 238, 268, 214 | 59, 47, 50.4 |
+| | Longest wait, s | 1.32, 1.19, 1.17 | 0.27, 0.29, 0.31 |
+| | Refusals | 410,636; 222,369; 137,198 | 0, 0, 0 |
+| | Deadlock victims | 2,434; 3,807; 4,044 | 299, 240, 184 |
+| `$B --session-model processes --sessions 20000` | p99, ms | 11.7, 0.98, 0.80 | 7.0, 2.5, 1.6 |
+| | Longest wait, ms | 22, 4.0, 4.0 | 21, 9.0, 6.1 |
+| | Aborts, all deadlock victims | 34, 3, 4 | 21, 6, 6 |
+| | Demotions | 0, 0, 0 | **1**, 0, 0 |
+| | Steal, s | 28, 0, 0 | 2, 1, 0 |
+| `interlock bench --workload rows --duration 2 --sessions 3072` | Million requests/s | 4.87, 5.83, 6.11 | 3.94, 4.72, 4.46 |
+| | p99, ms | 0.66, 0.60, 0.62 | 0.94, 0.91, 0.93 |
+| | Longest wait, ms | 2.2, 2.7, 2.0 | 2.5, 2.9, 1.6 |
+
+*None* means that aborts decide the percentile. `rows` had its default seed and no abort. Each crash had one demotion and one eviction, and no other run had an eviction.
+
+**`rows` and `processes` have regressed, and the causes were not traced.** `rows` was 19 to 27% slower in each round. The p99 of `processes` was 2 to 2.5 times as high in the two quiet rounds.
+Its 39 ms at e1fd4386 did not recur, and remain unexplained. The demotion in its first run was not traced either.
+
+## `national` at 54527e86
+
+    interlock bench --workload national --round-trip-us 100 --seed 7919 --duration 5 --fault kill:3@1
+
+These runs ended the three rounds above. None had an aborted transaction or more than 1 s of steal. Each crash had one demotion and one eviction, and the other runs had neither.
+p99 covers the whole window, with its crash.
+
+| Round | Fault | p99, ms | Longest conflict-free wait, ms | Longest wait, ms |
+|--:|---|--:|--:|--:|
+| 1 | None | 7.7 | | 33 |
+| 1 | Crash | 60 | 48 | 371 |
+| 1 | Crash | 78 | 47 | 432 |
+| 1 | Crash | 50 | 40 | 401 |
+| 2 | None | 6.9 | | 33 |
+| 2 | Crash | 54 | 49 | 375 |
+| 2 | Crash | 103 | 46 | 415 |
+| 2 | Crash | 77 | 46 | 365 |
+| 3 | None | 5.5 | | 26 |
+| 3 | Crash | 37 | 45 | 351 |
+| 3 | Crash | 45 | 45 | 329 |
+| 3 | Crash | 167 | 43 | 408 |
+
+The load ended 4 s after the crash, against 6 s [at 9c16260f](failover-cost.md#6c0890a1-against-9c16260f), and the recovery time was not recorded.
+That commit's host was contended, so these runs do not separate a gain from the quieter host. Its [violation](failover-cost.md#one-violation-is-unexplained) did not recur, and remains unexplained.
+
 ## Not run
 
 The benchmarks of pages, ranges, lockspaces, prepared transactions and 200,000 deadlocks.
