@@ -45,15 +45,17 @@ class AnswerHandler {
   }
   // Masters have recorded every lock above NL, so no further value can be restored.
   void finish_restoration();
-  // The same for single names: ends the waits for a value on which is_restored(name).
+  // The same for single names: ends the waits for a value on which is_restored(name). That
+  // call visits each lock on the name, so it is made once per name.
   void end_value_waits(auto&& is_restored) {
     for (auto waiter = value_waiters_.begin(); waiter != value_waiters_.end();) {
+      const auto name_end = value_waiters_.upper_bound(waiter->first);
       if (is_restored(HashedName(waiter->first))) {
-        end_value_wait(waiter->second, std::nullopt);
-        waiter = value_waiters_.erase(waiter);
-      } else {
-        ++waiter;
+        for (; waiter != name_end; waiter = value_waiters_.erase(waiter)) {
+          end_value_wait(waiter->second, std::nullopt);
+        }
       }
+      waiter = name_end;
     }
   }
   // An evicted node can grant a later request until its lease expires. So a provisional position
