@@ -505,3 +505,41 @@ Debian package started on those files, and every byte and the event history were
 checkout, that commit's C example, five C++ examples and its manual's Python examples ran unchanged. Its ticketing database passed its own audit in all four
 scenarios. Its fault driver was part of the `interlock` program, so it got today's `main()` and another program name. The systemd units were not used, and the
 script is not in the repository.
+
+## The manual's table for 6d04564
+
+Two 30-minute runs of commit 6d04564 **found no wrong grant, lost lock, lost write or wrong victim. Both failed other checks,**
+shown in bold. The load nearly saturated the CPUs of both.
+
+| | One 32-core host | 8 four-core machines and the disk's |
+|---|---|---|
+| Requests | 569 million | 565 million |
+| Faults; power losses | 124; 0 | 109; 5 |
+| Incompatible holds | 0 of 15.2 million | 0 of 13.7 million |
+| Lost bookings or SQLite commits | 0 of 518,186 | 0 of 419,293 |
+| Queued requests overtaken | 0 of 1.3 million | 0 of 1.3 million |
+| Others overtaken | **18, by up to 4.0 s** | **6, by up to 0.33 s** |
+| Worst deadlock time | **2.2 s**, once in 39,303 | 1.0 s |
+| Worst delay of an answer | 8.2 s | 8.4 s |
+| Worst stall of commits | 16.2 s | 20.6 s |
+| Commits not at 90% within 2 s | **18 of 122 faults, up to 22.6 s** | **16 of 106, up to 17.2 s** |
+| Refusals over 3 s after a fault | **728** | **733** |
+| Total memory, last against middle third | −0.8% | −4.5% |
+| Long-lived processes that grew over 10% | 0 of 5 | **2 of 5, by up to 19%** |
+
+The late deadlock and the worst overtaking occurred while one node had a round trip of 0.6 s. The worst stalls followed seven
+evictions in a row. After all machines lost power, commits took 32 s to reach 90%.
+
+## Before 0.5.0
+
+**At f6c793ff, `--duration 600 --gap 5 --seed 41 --load 0.04`, on 4 CPUs of a busy host.** Two returns of commits were late, by 2.1 and 3.3 s. Two other reports were errors of the audit:
+
+- Five range requests got `deadlock` although their transactions held nothing. My guess was a defect of the new range graph. But those journeys shared their seats with sessions that lock in random order,
+  and a waiter without a lock can be on a cycle, through the requests behind it. Each of the five cycles was rebuilt from the histories. The strict journeys now have seats of their own.
+- A socket session got `FENCED` at the end of its node's leave. That push has no reason, so the check took it for an eviction. It now takes the reason from another client of that incarnation.
+
+**At de5b6836, at full load for 720 s.** [The manual](../docs/audit.md#results) has the table.
+
+- In `attached_handler_crash`, five recoveries went to one handler and had not completed after 8 s. `volume_rollback` then began, 6 s after that fault's end, and counts toward its 25.8 s. Why the recoveries were slow was not traced.
+- 50 refusals fell in that wait, and 27 more on node 0 about 4 s after the rollback's end. Node 0's requests were also overtaken then, and it reported their `queued` events 2.5 s after their submission. That was not traced either.
+- The longest-lived process had 125, 141, 122, 126, 124, 124, 131, 143, 135, 148 and 200 MiB, by minute. Twelve minutes cannot tell a leak from the growth in rebuilds (WAIT-12).

@@ -115,6 +115,7 @@ Valkey and `none` send ten times the packets, which queue in the tunnels. No req
 
 - **One iteration of an engine took 23 s.** In the third crash, a survivor with 49% of steal was demoted 1.8 s after the kill. Its longest iterations then took 0.1, 0.56, 23 and 18 s, the last two at 100% of user time with
   almost no steal. It was evicted. Its page cache's thread kept running. No profile exists, and the cause is unknown. The first series had no iteration over 0.1 s under load.
+  Reading found a loop that fits. A demoted node's grants wait for their name's value, and each waiter visited all of the node's locks on that name, in every iteration. ea90e43c tests each name once. That is not timed.
 - **The rolling restart did not finish within 1,000 s,** so it has no report. One node began to leave every 32 s, on the guess that a leave now takes about 35 s. The first ended after about 270 s, so most of the nodes were leaving at once, and
   the longest took about 9 minutes. All 16 rejoined without an eviction, through over 100 epochs and 28 demotions. Each epoch cancels a round, and resources move to nodes that leave next. So **the gain of the larger rounds is shown only in the simulator.**
 
