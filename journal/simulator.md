@@ -243,3 +243,16 @@ The deleted edit left a handle's record in the state `transaction` instead of `e
    or by a transfer, which changes `transfer_count`. Both set `needs_engine`, and the edit then stored `ended` too.
 
 Seeds 308840 and 409576 reported a cycle of 2 s at the moment when it closed. The check dated the wait of a request in a sequence from its call, although its persistent predecessor had just been granted.
+
+## Fresh seeds before 0.5.0
+
+Five of 180,000 seeds failed. The 80,000 from 20270110 and 20,000 each from 1020270110 and 2020270110 ran at de5b6836, and 20,000 each from 3020270110, 5020270110 and 7020270110 at ea90e43c.
+Those from 4020270110 did not finish within 400 s. The causes below come from reading the traces, and no check has been changed, so all five seeds still fail.
+
+| Seed | Report | Cause |
+|--:|---|---|
+| 20277576 | A victim was never on a cycle. | The check. A grant was handed over, and its owner's demotion then made it a waiter again. The model clears `grantor` only on the grantor's demotion, so it misses that wait. |
+| 20325872 | An adoption has no answer. | The check. It samples the exemption for an overlapping orphan every 25 ms, and the orphan was purged between two samples. |
+| 20331672 | `retryable` without a cause | Probably the check. The request had waited 8.5 s through faults, and a slow demoted member counts for up to 1 s after the cluster is stable. |
+| 2020284788 | `prepare_rollback` returned true. | Probably the simulated client. Its node had been evicted, and the model no longer has the held mode that the client compares with. |
+| 5020275108 | An adopted lock is no orphan. | **Not analyzed (REC-65).** A handler adopted a range in EX, lowered it to PW and orphaned it. Three adoptions in PW got `retryable`, and a second handler then adopted it in EX. |
