@@ -74,6 +74,9 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
   if (const PoolIndex resource = serving_.master.get_resources().find(name)) {
     const LockQueues& queues = serving_.master.get_queues();
     queues.visit_locks(serving_.master.get_resources()[resource].queues, [&](PoolIndex index) {
+      if (serving_.master.get_witness_link().has_pinned_record(index)) {
+        return;  // The guard that has replaced it is listed.
+      }
       const MasterLock& lock = queues.get_lock(index);
       if (context_.view.contains(lock.owner)) {
         locks_by_owner[lock.owner].push_back(lock.id);
