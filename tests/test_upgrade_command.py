@@ -34,8 +34,8 @@ def test_finalize_needs_every_configured_node_and_keeps_locks(create_cluster):
     cluster.start_node(1)
     assert "Next: run `interlock upgrade finalize`" in run_upgrade(cluster, "status").stdout
     assert cluster.get_info(1)["protocol_version"] == 7
-    assert run_upgrade(cluster, "finalize").stdout == "The active protocol version is now 8.\n"
-    assert cluster.get_info(1)["protocol_version"] == 8
+    assert run_upgrade(cluster, "finalize").stdout == "The active protocol version is now 9.\n"
+    assert cluster.get_info(1)["protocol_version"] == 9
     assert not cluster.connect(1).can_lock("row", "CR")
 
 

@@ -259,7 +259,7 @@ TEST(WireFormatTest, SupportsLatestReleasedVersionUnchanged) {
     const std::string text = read_text(get_version_file(version));
     EXPECT_EQ(XXH3_64bits(text.data(), text.size()), checksum) << "version=" << version;
   }
-  EXPECT_LE(kMaxProtocolVersion, kMinProtocolVersion + 1);
+  EXPECT_LE(kMaxProtocolVersion, released_versions.rbegin()->first + 1);
   for (std::uint32_t version = kMinProtocolVersion; version < kMaxProtocolVersion; ++version) {
     EXPECT_TRUE(released_versions.contains(version)) << "version=" << version;
   }
@@ -321,9 +321,9 @@ TEST(WireFormatTest, ServiceProtocolsOnlyAppendToThoseOfPreviousRelease) {
       << "if the change is intended, set INTERLOCK_UPDATE_TRANSCRIPTS=1";
 
   const std::string previous_text =
-      read_text(get_version_file(kMinProtocolVersion, kServiceDirectory));
+      read_text(get_version_file(kMaxProtocolVersion - 1, kServiceDirectory));
   EXPECT_EQ(XXH3_64bits(previous_text.data(), previous_text.size()),
-            released_versions.at(kMinProtocolVersion));
+            released_versions.at(kMaxProtocolVersion - 1));
   const auto previous_values = parse_lines(previous_text);
   auto values = parse_lines(text);
   for (const auto& [name, previous_value] : previous_values) {

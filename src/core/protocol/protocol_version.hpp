@@ -6,9 +6,9 @@
 
 namespace interlock {
 
-// A release supports its own version, and that of the release before it from 7 on.
+// A release supports its own version, and each that a cluster of the previous release can have.
 inline constexpr std::uint32_t kMinProtocolVersion = 7;
-inline constexpr std::uint32_t kMaxProtocolVersion = 8;
+inline constexpr std::uint32_t kMaxProtocolVersion = 9;
 
 // A field that version `FirstVersion` has appended to an aggregate. It is not sent at an earlier
 // version, where it must be Value{}, and it is Value{} if the input lacks it. Every other field is

@@ -47,7 +47,7 @@ def reproduce_stall():
         clients = [cluster.connect(node_id) for node_id in range(3)]
         for index in range(TRIAL_COUNT):
             if is_waiter_stalled(*clients, f"table/{index}"):
-                return True, f"trial {index}: PR is not granted 2 s after the converter read its grant"
+                return True, f"trial {index}: PR is not granted 2 s after the grant was read"
     return False, f"PR was granted in all {TRIAL_COUNT} trials"
 
 

@@ -4,7 +4,9 @@ namespace interlock::simulator {
 
 UpgradeSchedule::UpgradeSchedule(std::uint64_t seed)
     : random_(~seed * 3),
-      initial_version_(random_.draw_chance(33) ? kMinProtocolVersion : kMaxProtocolVersion) {}
+      initial_version_(random_.draw_chance(33) ? kMinProtocolVersion + seed % (kMaxProtocolVersion -
+                                                                               kMinProtocolVersion)
+                                               : kMaxProtocolVersion) {}
 
 void UpgradeSchedule::schedule_finalization(CheckedCluster& cluster, FaultInjector& injector,
                                             const FaultSchedule& schedule) {

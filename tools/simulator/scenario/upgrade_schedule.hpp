@@ -1,4 +1,4 @@
-// Runs a third of the seeds at the previous release's protocol version, and finalizes most of those
+// Runs a third of the seeds at an earlier protocol version, and finalizes most of those
 // upgrades under load. Outbox aborts a run that sends a message or a field too early.
 #pragma once
 

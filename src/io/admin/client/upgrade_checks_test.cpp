@@ -89,7 +89,7 @@ TEST(QueryVersionTest, PreviousReleaseRefusesOnlyWhatItWouldIgnore) {
   constexpr std::uint32_t kLastAcceptedVersion = kMinProtocolVersion + 1;
   EXPECT_EQ(select_header_version(LocksQuery{.prefix = "row"}), kLastAcceptedVersion);
   EXPECT_EQ(select_header_version(ExampleQuery{{{}}}), kLastAcceptedVersion);
-  EXPECT_EQ(select_header_version(ExampleQuery{{{{"row"}}}}), kLastAcceptedVersion + 1);
+  EXPECT_EQ(select_header_version(ExampleQuery{{{{"row"}}}}), kMaxProtocolVersion + 1);
   EXPECT_EQ(select_header_version(QuiesceQuery()), kLastAcceptedVersion + 1);
 }
 
