@@ -1,6 +1,7 @@
 #include "device/file_device.hpp"
 
 #include <fmt/core.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <cstring>
@@ -17,6 +18,22 @@ namespace {
 
 // Its message is short enough to need no allocation.
 Status make_fenced_status() { return {StatusCode::fenced, "fenced"}; }
+
+// A LUN may drop its cached writes when a flush fails, and tells only the host that sent the flush.
+// So each write bypasses the cache (FUA). For a LUN that cannot do that, the kernel sends a write
+// and then a flush, and another flush may fail between them. So the write is also read back.
+// `buffer` is aligned, and is overwritten. Returns 0 or an error number.
+int write_through_cache(int descriptor, std::uint64_t offset, std::span<char> buffer,
+                        std::string_view bytes) {
+  std::ranges::copy(bytes, buffer.begin());
+  const iovec range{buffer.data(), buffer.size()};
+  const ssize_t size = ::pwritev2(descriptor, &range, 1, static_cast<off_t>(offset), RWF_DSYNC);
+  if (std::cmp_not_equal(size, bytes.size())) {
+    return size < 0 ? errno : ENOSPC;
+  }
+  const int error = posix::read_range(descriptor, offset, buffer);
+  return error == 0 && bytes != std::string_view(buffer.data(), buffer.size()) ? EIO : error;
+}
 
 }  // namespace
 
@@ -166,7 +183,7 @@ void FileDevice::run_flushes() {
       operation.callback(status);
     }
     if (fence_ == nullptr) {
-      status = {};  // With O_DIRECT and only durable writes, no other write was at stake.
+      status = {};  // Each write of this device was durable when it completed.
     }
     lock.lock();
   }
@@ -205,8 +222,7 @@ int FileDevice::transfer_bytes(const Operation& operation) const {
   std::vector<AlignedBlock> blocks((buffer.size() + bytes.size()) / kLogBlockSize);
   char* aligned = reinterpret_cast<char*>(blocks.data());
   if (!bytes.empty()) {
-    std::ranges::copy(bytes, aligned);
-    return posix::write_range(file_.get(), offset, {aligned, bytes.size()});
+    return write_through_cache(file_.get(), offset, {aligned, bytes.size()}, bytes);
   }
   const int error = posix::read_range(file_.get(), offset, {aligned, buffer.size()});
   std::copy_n(aligned, buffer.size(), buffer.begin());
