@@ -40,9 +40,7 @@ replace, and all nodes would lose their leases in each stall. So `is_stalled()` 
 
 ## Snapshots
 
-Without `exclusive-lock`, each client learns of a new snapshot at its own time, so a snapshot could have a write of one node and lack an earlier one of another. The nodes
-therefore watch librbd's quiesce notification, and hold their writes meanwhile. `backup` reads the membership record before and after the snapshot, and repeats it if the
-record has changed. Its output is an ordinary backup, so there is one format.
+[Snapshots of one instant](ceph-snapshots.md) has the protocol. The output of `backup` is an ordinary backup, so there is one format.
 
 `restore` uses no rollback: the writers' registry and the voters would keep a later state, and a failure halfway would destroy the only copy. It fills a new image, and names it last.
 

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 #include <system_error>
 
 #include "base/text.hpp"
+#include "rbd/ceph_address.hpp"
 
 namespace interlock::rbd {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr int kReplicatedPoolType = 1;
 constexpr int kMinPoolSize = 3;
 constexpr int kMinWriteSize = 2;
+// Ceph's default is an hour, which a paused process can outlast.
+constexpr double kBlocklistSeconds = 10.0 * 365 * 24 * 3600;
 
 // Whether each replica of the rule is in another bucket above the OSDs.
 bool separates_hosts(const nlohmann::json& rule) {
@@ -38,6 +42,11 @@ std::int64_t require_success(std::int64_t result, std::string_view action) {
     throw std::invalid_argument(message);
   }
   throw std::runtime_error(message);
+}
+
+std::string append_random_suffix(std::string_view prefix) {
+  std::random_device random;
+  return fmt::format("{}{:08x}{:08x}", prefix, random(), random());
 }
 
 CephConnection::CephConnection(const DiskConfig& config, Duration monitor_timeout)
@@ -77,19 +86,68 @@ std::string CephConnection::get_address() const {
   char* address = nullptr;
   require_success(rados_getaddrs(get_cluster(), &address), "read the client's address");
   const std::unique_ptr<char, decltype(&std::free)> owner(address, std::free);
-  return address;
+  return normalize_address(address);
 }
 
-nlohmann::json CephConnection::run_monitor_command(std::string_view prefix) const {
-  const std::string command = nlohmann::json{{"prefix", prefix}, {"format", "json"}}.dump();
-  const char* text = command.c_str();
+std::string CephConnection::send_monitor_command(const nlohmann::json& command) const {
+  const std::string input = command.dump();
+  const char* text = input.c_str();
   char* output = nullptr;
   std::size_t output_size = 0;
   const int result =
       rados_mon_command(get_cluster(), &text, 1, "", 0, &output, &output_size, nullptr, nullptr);
   const std::unique_ptr<char, decltype(&rados_buffer_free)> owner(output, rados_buffer_free);
-  require_success(result, fmt::format("run `{}`", prefix));
-  return nlohmann::json::parse(std::string_view(output, output_size));
+  require_success(result, fmt::format("run `{}`", command.at("prefix").get<std::string>()));
+  return std::string(std::string_view(output, output_size));
+}
+
+nlohmann::json CephConnection::run_monitor_command(std::string_view prefix) const {
+  return nlohmann::json::parse(send_monitor_command({{"prefix", prefix}, {"format", "json"}}));
+}
+
+// rados_blocklist_add() formats its command in the global C++ locale.
+void CephConnection::add_to_blocklist(std::string_view address) const {
+  const std::string entry = normalize_address(address);
+  send_monitor_command({{"prefix", "osd blocklist"},
+                        {"blocklistop", "add"},
+                        {"addr", entry},
+                        {"expire", kBlocklistSeconds}});
+  // The layout of the list depends on Ceph's release, but each has the address in a string.
+  const std::string list =
+      send_monitor_command({{"prefix", "osd blocklist ls"}, {"format", "json"}});
+  if (list.find('"' + entry + '"') == std::string::npos &&
+      list.find(':' + entry + '"') == std::string::npos) {
+    throw std::runtime_error(
+        fmt::format("Ceph: the blocklist lacks {} after its addition", escape_bytes(entry)));
+  }
+}
+
+std::vector<std::string> CephConnection::notify_watchers(const std::string& object_name,
+                                                         std::string_view message,
+                                                         Duration timeout) const {
+  char* output = nullptr;
+  std::size_t output_size = 0;
+  const int result = rados_notify2(get_pool(), object_name.c_str(), message.data(),
+                                   static_cast<int>(message.size()),
+                                   timeout / std::chrono::milliseconds(1), &output, &output_size);
+  const std::unique_ptr<char, decltype(&rados_buffer_free)> owner(output, rados_buffer_free);
+  require_success(result == -ETIMEDOUT || result == -ENOENT ? 0 : result, "notify a node");
+  if (output_size == 0) {
+    return {};
+  }
+  notify_ack_t* acks = nullptr;
+  notify_timeout_t* timeouts = nullptr;
+  std::size_t ack_count = 0;
+  std::size_t timeout_count = 0;
+  require_success(rados_decode_notify_response(output, output_size, &acks, &ack_count, &timeouts,
+                                               &timeout_count),
+                  "decode the replies to a notification");
+  std::vector<std::string> replies;
+  for (const notify_ack_t& ack : std::span(acks, ack_count)) {
+    replies.emplace_back(std::string_view(ack.payload, ack.payload_len));
+  }
+  rados_free_notify_response(acks, ack_count, timeouts);
+  return replies;
 }
 
 void CephConnection::run_map_barrier() const {

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/retry_cause.hpp"
+#include "posix/signals.hpp"
 #include "protocol/validation.hpp"
 #include "rbd/rbd_image.hpp"
 
@@ -15,6 +16,7 @@ namespace {
 // Its message is short enough to need no allocation.
 Status make_fenced_status() { return {StatusCode::fenced, "fenced"}; }
 
+// `result` is the number of bytes transferred, or a negative error number.
 Status make_status(const IoQueue::Operation& operation, ssize_t result) {
   if (result == -kBlocklistedError) {
     return make_fenced_status();
@@ -23,7 +25,7 @@ Status make_status(const IoQueue::Operation& operation, ssize_t result) {
     return {StatusCode::io_error,
             "Ceph reports: " + std::generic_category().message(static_cast<int>(-result))};
   }
-  return std::cmp_less(result, operation.read_buffer.size())
+  return std::cmp_less(result, operation.bytes.size())
              ? Status(StatusCode::io_error, "the RBD image has shrunk")
              : Status();
 }
@@ -38,10 +40,20 @@ void IoQueue::attach_image(rbd_image_t image) {
                       [](void* queue) { static_cast<IoQueue*>(queue)->set_quiesced(false); }, this,
                       &quiesce_handle_),
                   "watch for snapshots");
+  size_check_thread_ = posix::start_thread_without_signals([this] {
+    pthread_setname_np(pthread_self(), "interlock-disk");
+    run_size_checks();
+  });
 }
 
 void IoQueue::detach_image() {
   finish_registration(make_fenced_status());
+  {
+    const std::lock_guard lock(mutex_);
+    is_detached_ = true;
+  }
+  write_stored_.notify_one();
+  size_check_thread_.join();
   rbd_quiesce_unwatch(image_, quiesce_handle_);
 }
 
@@ -54,6 +66,21 @@ void IoQueue::finish_registration(const Status& status) {
 Status IoQueue::get_failure() const {
   const std::lock_guard lock(mutex_);
   return registration_.value_or(Status());
+}
+
+bool IoQueue::try_hold_writes(MonotonicTime deadline) {
+  std::unique_lock lock(mutex_);
+  are_writes_held_ = true;
+  if (!writes_finished_.wait_until(lock, deadline, [this] { return sent_write_count_ == 0; })) {
+    release_writes();
+  }
+  return are_writes_held_;
+}
+
+void IoQueue::release_writes() {
+  const std::lock_guard lock(mutex_);
+  are_writes_held_ = false;
+  start_held_operations();
 }
 
 Status IoQueue::submit_operation(OperationList& operations, Operation operation) {
@@ -91,7 +118,8 @@ void IoQueue::start_operation(Operation& operation) {
   const bool is_write = operation.read_buffer.empty();
   if (!operation.callback || (registration_ && !registration_->is_ok())) {
     complete_operation(operation, registration_.value_or(Status()));
-  } else if ((!registration_ && operation.needs_registration) || (is_write && is_quiesced_)) {
+  } else if ((!registration_ && operation.needs_registration) ||
+             (is_write && (is_quiesced_ || are_writes_held_))) {
     held_operations_.push_back(&operation);
   } else if (operation.needs_owner_check) {
     unchecked_writes_.push_back(&operation);
@@ -106,7 +134,7 @@ void IoQueue::send_operation(Operation& operation) {
     const ssize_t result = rbd_aio_get_return_value(completion);
     rbd_aio_release(completion);
     auto& finished = *static_cast<Operation*>(context);
-    finished.queue->handle_completion(finished, result);
+    finished.queue->receive_completion(finished, result);
   };
   rbd_completion_t completion = nullptr;
   rbd_aio_create_completion(&operation, finish, &completion);
@@ -122,6 +150,36 @@ void IoQueue::send_operation(Operation& operation) {
   }
 }
 
+void IoQueue::receive_completion(Operation& operation, ssize_t result) {
+  const std::lock_guard lock(mutex_);
+  if (!operation.read_buffer.empty() || result < 0) {
+    handle_completion(operation, result);
+  } else if (is_detached_) {
+    handle_completion(operation, -kBlocklistedError);
+  } else {
+    stored_writes_.push_back(&operation);
+    write_stored_.notify_one();
+  }
+}
+
+// rbd_get_size() may wait for a refresh of the image, so no thread of librbd can call it.
+void IoQueue::run_size_checks() {
+  std::unique_lock lock(mutex_);
+  while (!is_detached_ || !stored_writes_.empty()) {
+    write_stored_.wait(lock, [this] { return is_detached_ || !stored_writes_.empty(); });
+    const std::vector<Operation*> writes = std::exchange(stored_writes_, {});
+    lock.unlock();
+    std::uint64_t image_size = 0;
+    const int error = writes.empty() ? 0 : rbd_get_size(image_, &image_size);
+    for (Operation* write : writes) {
+      const std::uint64_t stored_size =
+          std::min(write->bytes.size(), std::max(image_size, write->offset) - write->offset);
+      handle_completion(*write, error != 0 ? error : static_cast<ssize_t>(stored_size));
+    }
+    lock.lock();
+  }
+}
+
 void IoQueue::handle_completion(Operation& operation, ssize_t result) {
   const std::lock_guard lock(mutex_);
   const Status status = make_status(operation, result);
@@ -129,7 +187,9 @@ void IoQueue::handle_completion(Operation& operation, ssize_t result) {
     registration_ = status;
   }
   if (operation.read_buffer.empty()) {
-    --sent_write_count_;
+    if (--sent_write_count_ == 0) {
+      writes_finished_.notify_one();
+    }
     report_quiescence();
   } else if (operation.callback && status.is_ok()) {
     std::memcpy(operation.read_buffer.data(), operation.bytes.data(), operation.bytes.size());
@@ -183,8 +243,8 @@ void IoQueue::finish_owner_check(const Status& status) {
   start_owner_check();
 }
 
-// Without the exclusive lock, each client learns of a snapshot at another time. So the snapshot has
-// one instant only if no client writes meanwhile.
+// librbd asks for this around the snapshots of other programs. It may resume the writes before it
+// knows the snapshot, so `backup` uses snapshot_protocol.hpp instead.
 void IoQueue::set_quiesced(bool is_quiesced) {
   const std::lock_guard lock(mutex_);
   is_quiesced_ = is_quiescence_awaited_ = is_quiesced;

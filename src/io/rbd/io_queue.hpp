@@ -3,10 +3,12 @@
 
 #include <rbd/librbd.h>
 
+#include <condition_variable>
 #include <deque>
 #include <list>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "shared_storage/data_device.hpp"
 
@@ -48,9 +50,16 @@ class IoQueue {
   // Returns the status of every further operation, or ok.
   Status get_failure() const;
 
+  // Returns true once no write is in progress. No write then starts before release_writes().
+  // Returns false at `deadline`, and then holds nothing.
+  bool try_hold_writes(MonotonicTime deadline);
+  void release_writes();
+
  private:
   void start_operation(Operation& operation);
   void send_operation(Operation& operation);
+  void receive_completion(Operation& operation, ssize_t result);
+  void run_size_checks();
   void handle_completion(Operation& operation, ssize_t result);
   void complete_operation(Operation& operation, const Status& status);
   void start_held_operations();
@@ -65,7 +74,14 @@ class IoQueue {
   std::optional<Status> registration_;
   bool is_quiesced_ = false;
   bool is_quiescence_awaited_ = false;
+  bool are_writes_held_ = false;
   std::size_t sent_write_count_ = 0;
+  std::condition_variable_any writes_finished_;
+  // librbd has reported these as successful, which it also does for a write that it has clipped.
+  std::vector<Operation*> stored_writes_;
+  std::condition_variable_any write_stored_;
+  bool is_detached_ = false;
+  std::thread size_check_thread_;
   OperationList internal_operations_;  // The abandoned ones, and the read of an owner check.
   std::deque<Operation*> held_operations_;
   // One read of the signature serves every write that was submitted before it.

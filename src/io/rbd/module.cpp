@@ -1,11 +1,10 @@
 // The entry point of interlock-rbd.so, and the operations of the commands.
 #include <fmt/core.h>
 
-#include <random>
-
 #include "base/text.hpp"
 #include "persistent/log_format.hpp"
 #include "rbd/rbd_image.hpp"
+#include "rbd/rbd_snapshot.hpp"
 #include "rbd/rbd_store.hpp"
 
 namespace interlock::rbd {
@@ -13,11 +12,6 @@ namespace {
 
 constexpr auto kReportedChecks = std::to_array<std::string_view>(
     {"MON_DOWN", "OSD_DOWN", "OSD_FULL", "PG_AVAILABILITY", "PG_DEGRADED", "POOL_FULL"});
-
-std::string append_random_suffix(std::string_view prefix) {
-  std::random_device random;
-  return fmt::format("{}{:08x}{:08x}", prefix, random(), random());
-}
 
 std::vector<std::string> list_images(const CephConnection& connection) {
   std::vector<rbd_image_spec_t> images(1);
@@ -63,6 +57,9 @@ class RbdModule final : public Module {
       image.write_format(config);
       image.verify_settings(config);
       image.write_bytes(shared_storage::Area::log, 0, encode_empty_log_headers());
+      // This allocates the stamps, so that a node can join while the pool is full.
+      image.write_bytes(shared_storage::Area::stamps, 0,
+                        std::string(shared_storage::kStampAreaSize, '\0'));
       fill_areas(image);
     } catch (const std::exception&) {
       rbd_remove(connection.get_pool(), partial_name.c_str());
@@ -72,20 +69,10 @@ class RbdModule final : public Module {
                     "name the new image");
   }
 
-  void read_snapshot(const ClusterConfig& config, const AreaVisitor& read_areas) override {
-    const CephConnection connection(config.disk);
-    connection.run_map_barrier();
-    const RbdImage image(connection, config.disk.rbd_image);
-    image.verify_settings(config);
-    const std::string name = append_random_suffix("interlock-backup-");
-    require_success(
-        rbd_snap_create(image.get_handle(), name.c_str()),
-        "take a snapshot, which needs an answer from each node that has the image open");
-    const auto remove_snapshot = [&name](void* handle) { rbd_snap_remove(handle, name.c_str()); };
-    const std::unique_ptr<void, decltype(remove_snapshot)> remover(image.get_handle(),
-                                                                   remove_snapshot);
-    RbdImage snapshot(connection, config.disk.rbd_image, name.c_str());
-    read_areas(snapshot);
+  Result<std::unique_ptr<Snapshot>> take_snapshot(const ClusterConfig& config,
+                                                  const SnapshotMembership& membership,
+                                                  const AreaVisitor& verify_image) override {
+    return take_rbd_snapshot(config, membership, verify_image);
   }
 
   std::vector<std::string> list_problems(const ClusterConfig& config, Duration timeout) override {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "rbd/ceph_address.hpp"
 
 namespace interlock::rbd {
 namespace {
@@ -23,13 +24,24 @@ std::string format_identity(const ClusterConfig& config) {
 
 }  // namespace
 
-RbdImage::RbdImage(const CephConnection& connection, const std::string& name,
-                   const char* snapshot_name)
-    : name_(name) {
+RbdImage::RbdImage(const CephConnection& connection, const std::string& name) : name_(name) {
   rbd_image_t image = nullptr;
-  const int result = rbd_open(connection.get_pool(), name.c_str(), &image, snapshot_name);
+  const int result = rbd_open(connection.get_pool(), name.c_str(), &image, nullptr);
   require_setting(result != -ENOENT, "exist; `interlock format` creates it for a new cluster");
   require_success(result, fmt::format("open the image {}", escape_bytes(name)));
+  image_.reset(image);
+}
+
+RbdImage::RbdImage(const CephConnection& connection, const std::string& image_id,
+                   const std::string& snapshot_name)
+    : name_(snapshot_name) {
+  rbd_image_t image = nullptr;
+  const int result = rbd_open_by_id_read_only(connection.get_pool(), image_id.c_str(), &image,
+                                              snapshot_name.c_str());
+  if (result == -ENOENT) {
+    throw std::runtime_error(fmt::format("the snapshot {} has been removed", snapshot_name));
+  }
+  require_success(result, fmt::format("open the snapshot {}", snapshot_name));
   image_.reset(image);
 }
 
@@ -67,8 +79,7 @@ void RbdImage::verify_settings(const ClusterConfig& config) const {
   require_success(rbd_get_features(get_handle(), &features), "read the image's features");
   require_setting((features & ~kPermittedFeatures) == 0,
                   "have no exclusive-lock, object-map, fast-diff, journaling or data pool");
-  std::uint64_t size = 0;
-  require_success(rbd_get_size(get_handle(), &size), "read the image's size");
+  const std::uint64_t size = get_size();
   const std::uint64_t required_size = get_area_offset(Area::data) + config.disk.size;
   require_setting(size >= required_size,
                   fmt::format("have {} bytes for disk.size = {}, not {}; run `rbd resize`",
@@ -105,6 +116,67 @@ std::string RbdImage::get_id() const {
   return id.data();
 }
 
+std::uint64_t RbdImage::get_size() const {
+  std::uint64_t size = 0;
+  require_success(rbd_get_size(get_handle(), &size), "read the image's size");
+  return size;
+}
+
+void RbdImage::verify_watcher(const std::string& address) const {
+  std::vector<rbd_image_watcher_t> watchers(kMaxNodeCount);
+  std::size_t watcher_count = watchers.size();
+  int result = 0;
+  while ((result = rbd_watchers_list(get_handle(), watchers.data(), &watcher_count)) == -ERANGE) {
+    watchers.resize(watcher_count);
+  }
+  require_success(result, "list the image's watchers");
+  const bool is_listed = std::ranges::any_of(
+      std::span(watchers).first(watcher_count),
+      [&](const rbd_image_watcher_t& entry) { return normalize_address(entry.addr) == address; });
+  rbd_watchers_list_cleanup(watchers.data(), watcher_count);
+  if (!is_listed) {
+    throw std::runtime_error(fmt::format(
+        "Ceph: no watcher of the image has this client's address {}, so no fence could exclude it",
+        escape_bytes(address)));
+  }
+}
+
+int RbdImage::create_snapshot(const std::string& name) {
+  const auto ignore_progress = [](std::uint64_t, std::uint64_t, void*) { return 0; };
+  return rbd_snap_create2(get_handle(), name.c_str(), RBD_SNAP_CREATE_SKIP_QUIESCE, ignore_progress,
+                          nullptr);
+}
+
+void RbdImage::remove_snapshot(const CephConnection& connection, const std::string& image_id,
+                               const std::string& name) {
+  rbd_image_t image = nullptr;
+  if (rbd_open_by_id(connection.get_pool(), image_id.c_str(), &image, nullptr) == 0) {
+    rbd_snap_remove(image, name.c_str());
+    rbd_close(image);
+  }
+}
+
+bool RbdImage::has_snapshot(const std::string& name) const {
+  std::uint64_t id = 0;
+  return rbd_snap_get_id(get_handle(), name.c_str(), &id) == 0;
+}
+
+std::uint64_t RbdImage::find_newest_snapshot() const {
+  std::vector<rbd_snap_info_t> snapshots(1);
+  auto capacity = static_cast<int>(snapshots.size());
+  int result = 0;
+  while ((result = rbd_snap_list(get_handle(), snapshots.data(), &capacity)) == -ERANGE) {
+    snapshots.resize(capacity);
+  }
+  std::uint64_t id = 0;
+  for (const rbd_snap_info_t& snapshot :
+       std::span(snapshots).first(require_success(result, "list the image's snapshots"))) {
+    id = std::max(id, snapshot.id);
+  }
+  rbd_snap_list_end(snapshots.data());
+  return id;
+}
+
 void RbdImage::read_bytes(Area area, std::uint64_t offset, std::span<char> buffer) {
   const std::int64_t size = require_success(
       rbd_read(get_handle(), get_area_offset(area) + offset, buffer.size(), buffer.data()),
@@ -113,29 +185,53 @@ void RbdImage::read_bytes(Area area, std::uint64_t offset, std::span<char> buffe
 }
 
 void RbdImage::write_bytes(Area area, std::uint64_t offset, std::string_view bytes) {
-  require_success(
+  const std::int64_t size = require_success(
       rbd_write(get_handle(), get_area_offset(area) + offset, bytes.size(), bytes.data()),
       "write the image");
+  require_setting(std::cmp_equal(size, bytes.size()), "not shrink");
 }
 
-std::vector<std::uint64_t> RbdImage::list_log_chunks(std::uint64_t chunk_size) {
-  struct Listing {
-    std::uint64_t chunk_size = 0;
-    std::set<std::uint64_t> indexes;
-  } listing{chunk_size};
-  const auto add_extent = [](std::uint64_t offset, std::size_t size, int exists, void* context) {
-    auto& [size_of_chunk, indexes] = *static_cast<Listing*>(context);
-    for (std::uint64_t index = offset / size_of_chunk;
-         exists != 0 && index * size_of_chunk < offset + size; ++index) {
-      indexes.insert(index);
+void RbdImage::visit_extents(std::uint64_t offset, std::uint64_t size,
+                             std::function<void(std::uint64_t, std::uint64_t)> visit) const {
+  const auto add_extent = [](std::uint64_t begin, std::size_t length, int exists, void* context) {
+    if (exists != 0) {
+      (*static_cast<decltype(visit)*>(context))(begin, begin + length);
     }
     return 0;
   };
-  require_success(rbd_diff_iterate2(get_handle(), nullptr, get_area_offset(Area::log),
-                                    shared_storage::kLogAreaSize, /*include_parent=*/1,
-                                    /*whole_object=*/0, add_extent, &listing),
-                  "list the extents of the lock log");
-  return {listing.indexes.begin(), listing.indexes.end()};
+  require_success(rbd_diff_iterate2(get_handle(), nullptr, offset, size, /*include_parent=*/1,
+                                    /*whole_object=*/0, add_extent, &visit),
+                  "list the extents of the image");
+}
+
+std::vector<std::uint64_t> RbdImage::list_log_chunks(std::uint64_t chunk_size) {
+  static_assert(get_area_offset(Area::log) == 0);
+  std::set<std::uint64_t> indexes;
+  visit_extents(0, shared_storage::kLogAreaSize, [&](std::uint64_t begin, std::uint64_t end) {
+    for (std::uint64_t index = begin / chunk_size; index * chunk_size < end; ++index) {
+      indexes.insert(index);
+    }
+  });
+  return {indexes.begin(), indexes.end()};
+}
+
+std::uint64_t RbdImage::find_data_size(std::uint64_t min_size) {
+  std::map<std::uint64_t, std::uint64_t, std::greater<>> extent_sizes;  // By offset in the data.
+  const std::uint64_t start = kDataAreaOffset + min_size;
+  if (const std::uint64_t size = get_size(); size > start) {
+    visit_extents(start, size - start, [&](std::uint64_t begin, std::uint64_t end) {
+      std::uint64_t& extent_size = extent_sizes[begin - kDataAreaOffset];
+      extent_size = std::max(extent_size, end - begin);
+    });
+  }
+  for (const auto& [offset, size] : extent_sizes) {
+    std::string bytes(size, '\0');
+    read_bytes(Area::data, offset, bytes);
+    if (const std::size_t index = bytes.find_last_not_of('\0'); index != std::string::npos) {
+      return std::max(min_size, offset + index + 1);
+    }
+  }
+  return min_size;
 }
 
 }  // namespace interlock::rbd

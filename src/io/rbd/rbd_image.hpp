@@ -26,9 +26,10 @@ constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
 // Methods block, and throw as Module does.
 class RbdImage final : public AreaAccess {
  public:
-  // With `snapshot_name`, it is read-only.
-  RbdImage(const CephConnection& connection, const std::string& name,
-           const char* snapshot_name = nullptr);
+  RbdImage(const CephConnection& connection, const std::string& name);
+  // It is read-only, and has no watch.
+  RbdImage(const CephConnection& connection, const std::string& image_id,
+           const std::string& snapshot_name);
 
   static void create_image(const CephConnection& connection, const std::string& name,
                            std::uint64_t data_size);
@@ -40,6 +41,19 @@ class RbdImage final : public AreaAccess {
   rbd_image_t get_handle() const { return image_.get(); }
   // It survives a rename, and no other image has it.
   std::string get_id() const;
+  // Throws unless an OSD knows this client by `address`.
+  void verify_watcher(const std::string& address) const;
+  // As Snapshot::find_data_size().
+  std::uint64_t find_data_size(std::uint64_t min_size);
+
+  // These three do not throw. The first returns 0 or a negative error number, and holds no writes.
+  int create_snapshot(const std::string& name);
+  static void remove_snapshot(const CephConnection& connection, const std::string& image_id,
+                              const std::string& name);
+  // Whether this handle knows the snapshot, which then excludes the handle's later writes.
+  bool has_snapshot(const std::string& name) const;
+  // Returns the ID of the newest snapshot that this handle knows, or 0.
+  std::uint64_t find_newest_snapshot() const;
 
   void read_bytes(shared_storage::Area area, std::uint64_t offset, std::span<char> buffer) override;
   void write_bytes(shared_storage::Area area, std::uint64_t offset,
@@ -49,6 +63,10 @@ class RbdImage final : public AreaAccess {
  private:
   void require_setting(bool condition, std::string_view requirement) const;
   void verify_options() const;
+  std::uint64_t get_size() const;
+  // Calls visit(begin, end) for each extent of the range that may have been written.
+  void visit_extents(std::uint64_t offset, std::uint64_t size,
+                     std::function<void(std::uint64_t, std::uint64_t)> visit) const;
 
   const std::string name_;
   std::unique_ptr<void, decltype(&rbd_close)> image_{nullptr, rbd_close};

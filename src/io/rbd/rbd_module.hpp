@@ -24,8 +24,29 @@ class AreaAccess {
   virtual std::vector<std::uint64_t> list_log_chunks(std::uint64_t chunk_size) = 0;
 };
 
-// Every method, also of AreaAccess, throws std::invalid_argument for a storage that no retry makes
-// usable, and otherwise std::runtime_error.
+// What a snapshot needs of a membership record.
+struct SnapshotMembership {
+  std::uint32_t epoch = 0;
+  std::vector<MemberId> members;
+  std::vector<MemberId> departed_members;
+  bool admits_older_release = false;  // A node that ignores snapshots may join.
+};
+
+// The destructor removes it from the image.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual AreaAccess& get_areas() = 0;
+  // Returns the end of the data area's last byte that is not zero, or `min_size` if that is
+  // greater.
+  virtual std::uint64_t find_data_size(std::uint64_t min_size) = 0;
+  // Throws unless every earlier read has returned the bytes of the snapshot's instant.
+  virtual void verify_unchanged() = 0;
+};
+
+// Every method, also of the classes above, throws std::invalid_argument for a storage that no retry
+// makes usable, and otherwise std::runtime_error.
 class Module {
  public:
   using AreaVisitor = std::function<void(AreaAccess&)>;
@@ -34,8 +55,12 @@ class Module {
   // The image gets its name only once `fill_areas` has returned, so a failed call may be repeated.
   // Refuses an existing image.
   virtual void create_image(const ClusterConfig& config, const AreaVisitor& fill_areas) = 0;
-  // The snapshot has one instant of all nodes' writes, and exists only during the call.
-  virtual void read_snapshot(const ClusterConfig& config, const AreaVisitor& read_areas) = 0;
+  // Runs `verify_image`, fences the departed incarnations, and takes a snapshot. It has one instant
+  // of all writes if `membership` is still current after the call. Returns an error, which a
+  // repetition may cure, unless every member has confirmed the snapshot.
+  virtual Result<std::unique_ptr<Snapshot>> take_snapshot(const ClusterConfig& config,
+                                                          const SnapshotMembership& membership,
+                                                          const AreaVisitor& verify_image) = 0;
   // Returns the messages of Ceph's health checks that mean lost redundancy or stalled I/O.
   virtual std::vector<std::string> list_problems(const ClusterConfig& config, Duration timeout) = 0;
 

@@ -10,6 +10,7 @@
 #include "posix/signals.hpp"
 #include "rbd/io_queue.hpp"
 #include "rbd/rbd_image.hpp"
+#include "rbd/snapshot_participant.hpp"
 #include "rbd/writer_registry.hpp"
 
 namespace interlock::rbd {
@@ -83,6 +84,19 @@ class RbdDevice final : public shared_storage::DataDevice {
   IoQueue::OperationList operations_;
 };
 
+// `reopened` was opened after the node's join, and `image` before it. Returns false if a restore
+// has given the name to another image meanwhile. Throws while writes to `image` would go into a
+// snapshot.
+bool is_image_current(const RbdImage& image, const RbdImage& reopened) {
+  if (reopened.get_id() != image.get_id()) {
+    return false;
+  }
+  if (image.find_newest_snapshot() < reopened.find_newest_snapshot()) {
+    throw std::runtime_error("this client has not seen the newest snapshot");
+  }
+  return true;
+}
+
 // Runs every call of Ceph that can block. The thread shares it with the store, since such a call
 // may never return.
 class ControlThread {
@@ -97,9 +111,17 @@ class ControlThread {
     connection.verify_pool();
     const RbdImage image(connection, config.disk.rbd_image);
     image.verify_settings(config);
+    image.verify_watcher(connection.get_address());
     const WriterRegistry registry(connection, image.get_id());
-    is_image_current_ = [&] {
-      return RbdImage(connection, config.disk.rbd_image).get_id() == image.get_id();
+    std::optional<SnapshotParticipant> participant;
+    try_register_ = [&](MemberId member) {
+      if (!is_image_current(image, RbdImage(connection, config.disk.rbd_image)) ||
+          !registry.try_register_writer(member)) {
+        return false;
+      }
+      participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
+                          member);
+      return true;
     };
     queue_.attach_image(image.get_handle());
     opening_.set_value();
@@ -124,9 +146,8 @@ class ControlThread {
     state_changed_.notify_one();
   }
 
-  void register_writer(const WriterRegistry& registry, MemberId member) try {
-    const bool is_accepted = get_incarnation_number(member) == 0 ||
-                             (is_image_current_() && registry.try_register_writer(member));
+  void register_writer(MemberId member) try {
+    const bool is_accepted = get_incarnation_number(member) == 0 || try_register_(member);
     queue_.finish_registration(is_accepted ? Status() : Status(StatusCode::fenced, "fenced"));
   } catch (const BlocklistedError&) {
     queue_.finish_registration({StatusCode::fenced, "fenced"});
@@ -134,7 +155,7 @@ class ControlThread {
     queue_.finish_registration({StatusCode::io_error, error.what()});
   } catch (const std::exception&) {
     std::this_thread::sleep_for(kRetryDelay);
-    post_task([this, member](const WriterRegistry& next) { register_writer(next, member); });
+    post_task([this, member](const WriterRegistry& /*registry*/) { register_writer(member); });
   }
 
   void fence_writer(const WriterRegistry& registry, MemberId target,
@@ -168,8 +189,7 @@ class ControlThread {
 
   IoQueue queue_;
   std::promise<void> opening_;
-  // False if a restore has given the name to another image while the node waited for its join.
-  std::function<bool()> is_image_current_;
+  std::function<bool(MemberId)> try_register_;
   std::array<MemberId, kMaxNodeCount> fenced_members_{};
   std::recursive_mutex mutex_;  // A callback may post a task.
   std::condition_variable_any state_changed_;
@@ -221,8 +241,8 @@ class RbdStore final : public shared_storage::DataStore {
   void request_registration(MemberId member) {
     if (const std::lock_guard lock(mutex_); !member_) {
       member_ = member;
-      control_->post_task([&control = *control_, member](const WriterRegistry& registry) {
-        control.register_writer(registry, member);
+      control_->post_task([&control = *control_, member](const WriterRegistry& /*registry*/) {
+        control.register_writer(member);
       });
     } else {
       INTERLOCK_CHECK(member_ == member, "a second incarnation opens an RBD store");

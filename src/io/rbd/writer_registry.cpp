@@ -7,8 +7,6 @@
 namespace interlock::rbd {
 namespace {
 
-// Ceph's default is an hour, which a paused process can outlast.
-constexpr std::uint32_t kBlocklistSeconds = 10 * 365 * 24 * 3600;
 constexpr std::size_t kMaxObjectSize = 256 * 1024;
 // A failed comparison returns this, less the offset of the mismatch.
 constexpr int kFirstMismatchResult = -4095;
@@ -17,9 +15,34 @@ using WriteOperation = std::unique_ptr<void, decltype(&rados_release_write_op)>;
 
 }  // namespace
 
+std::string WriterRegistry::get_object_name(NodeId node) const {
+  return fmt::format("interlock_writers.{}.{}", image_id_, node);
+}
+
+WriterRegistry::NodeWriters WriterRegistry::read_writers(NodeId node) const {
+  return update_writers(node, [](NodeWriters& /*content*/) { return false; });
+}
+
+std::vector<MemberId> WriterRegistry::list_writers(NodeId node) const {
+  std::vector<MemberId> members;
+  for (const Writer& writer : read_writers(node).writers) {
+    members.push_back(make_member_id(node, writer.incarnation_number));
+  }
+  return members;
+}
+
+std::uint32_t WriterRegistry::read_highest_incarnation(NodeId node) const {
+  const NodeWriters content = read_writers(node);
+  std::uint32_t number = content.fenced_number;
+  for (const Writer& writer : content.writers) {
+    number = std::max(number, writer.incarnation_number);
+  }
+  return number;
+}
+
 WriterRegistry::NodeWriters WriterRegistry::update_writers(
     NodeId node, const std::function<bool(NodeWriters&)>& change) const {
-  const std::string name = fmt::format("interlock_writers.{}.{}", image_id_, node);
+  const std::string name = get_object_name(node);
   while (true) {
     std::string bytes(kMaxObjectSize, '\0');
     const int size =
@@ -39,8 +62,9 @@ WriterRegistry::NodeWriters WriterRegistry::update_writers(
     ++content.version;
     const std::string new_bytes = encode(content);
     rados_write_op_write_full(operation.get(), new_bytes.data(), new_bytes.size());
-    const int result =
-        rados_write_op_operate(operation.get(), connection_.get_pool(), name.c_str(), nullptr, 0);
+    // A fence must succeed on a full pool too, and the objects of an image are few and small.
+    const int result = rados_write_op_operate(operation.get(), connection_.get_pool(), name.c_str(),
+                                              nullptr, LIBRADOS_OPERATION_FULL_FORCE);
     if (result != -EEXIST && result > kFirstMismatchResult) {
       require_success(result, "write the writers' addresses");
       return content;
@@ -63,14 +87,12 @@ void WriterRegistry::fence_writer(MemberId target) const {
   const auto is_target = [number](const Writer& writer) {
     return writer.incarnation_number <= number;
   };
-  NodeWriters fenced = update_writers(get_node(target), [number](NodeWriters& content) {
+  const NodeWriters fenced = update_writers(get_node(target), [number](NodeWriters& content) {
     return number > std::exchange(content.fenced_number, std::max(content.fenced_number, number));
   });
-  for (Writer& writer : fenced.writers) {
+  for (const Writer& writer : fenced.writers) {
     if (is_target(writer)) {
-      require_success(
-          rados_blocklist_add(connection_.get_cluster(), writer.address.data(), kBlocklistSeconds),
-          fmt::format("blocklist {}", writer.address));
+      connection_.add_to_blocklist(writer.address);
     }
   }
   if (std::ranges::any_of(fenced.writers, is_target)) {

@@ -20,6 +20,12 @@ class WriterRegistry {
   // As DataFence::fence_writer(), for the operations of this connection.
   void fence_writer(MemberId target) const;
 
+  std::string get_object_name(NodeId node) const;
+  // Returns the registered incarnations of `node` that are not known to be blocklisted.
+  std::vector<MemberId> list_writers(NodeId node) const;
+  // Returns the highest number that has been registered or fenced, or 0.
+  std::uint32_t read_highest_incarnation(NodeId node) const;
+
  private:
   struct Writer {
     std::uint32_t incarnation_number = 0;
@@ -31,6 +37,7 @@ class WriterRegistry {
     std::vector<Writer> writers;  // It omits those that are known to be blocklisted.
   };
 
+  NodeWriters read_writers(NodeId node) const;
   // Stores the result of `change` unless that returns false. Returns the object's new content.
   NodeWriters update_writers(NodeId node, const std::function<bool(NodeWriters&)>& change) const;
 

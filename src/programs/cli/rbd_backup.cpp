@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
@@ -21,6 +23,10 @@ using shared_storage::kLogAreaSize;
 
 constexpr Duration kBackupVoterTimeout = std::chrono::seconds(10);
 constexpr int kMaxSnapshotAttemptCount = 5;
+// The writes that an attempt has held complete before the next one.
+constexpr Duration kSnapshotRetryDelay = std::chrono::seconds(1);
+// A node of an earlier version confirms no snapshot.
+constexpr std::uint32_t kFirstSnapshotProtocolVersion = 9;
 
 // Ends a visit of the module, which reports errors as exceptions.
 void throw_if_error(const Status& status) {
@@ -41,14 +47,17 @@ std::size_t get_log_chunk_size(std::uint64_t chunk_index) {
 class SnapshotStream {
  public:
   SnapshotStream(const ClusterConfig& config, const admin::StoredRecord& stored,
-                 rbd::AreaAccess& areas)
-      : areas_(areas), chunk_indexes_(areas.list_log_chunks(kLogChunkSize)) {
+                 rbd::Snapshot& snapshot)
+      : snapshot_(snapshot),
+        areas_(snapshot.get_areas()),
+        chunk_indexes_(areas_.list_log_chunks(kLogChunkSize)) {
     metadata_.sequence = std::max<std::uint64_t>(stored.revision, stored.record.epoch);
     metadata_.image_id = disk::generate_random_id();
-    metadata_.data_size = config.disk.size;
+    // The nodes may have a greater disk.size than this host.
+    metadata_.data_size = snapshot.find_data_size(config.disk.size);
     metadata_.cluster_id = config.cluster_id;
     metadata_.record = {stored.revision, encode_record(stored.record)};
-    metadata_.log = {config.disk.size, chunk_indexes_.size()};
+    metadata_.log = {metadata_.data_size, chunk_indexes_.size()};
     std::string copy = disk::encode_metadata(metadata_);
     copy.resize(disk::kMetadataCopySize);
     buffer_ = copy + copy;
@@ -60,6 +69,9 @@ class SnapshotStream {
   Result<std::string> read_bytes(std::size_t size) {
     while (buffer_.size() < size) {
       buffer_ += data_offset_ < metadata_.data_size ? read_data_chunk() : read_log_slot();
+      if (data_offset_ == metadata_.data_size && slot_index_ == chunk_indexes_.size()) {
+        snapshot_.verify_unchanged();  // The backup is incomplete without these last bytes.
+      }
     }
     std::string bytes = buffer_.substr(0, size);
     buffer_.erase(0, size);
@@ -83,6 +95,7 @@ class SnapshotStream {
     return slot;
   }
 
+  rbd::Snapshot& snapshot_;
   rbd::AreaAccess& areas_;
   const std::vector<std::uint64_t> chunk_indexes_;
   disk::ImageMetadata metadata_;
@@ -164,33 +177,58 @@ class ImageImport {
   std::uint64_t body_size_ = 0;
 };
 
+Result<rbd::SnapshotMembership> make_snapshot_membership(const admin::StoredRecord& stored) {
+  if (stored.revision == 0) {
+    return Status(StatusCode::io_error, "the storage is empty, since no node has ever joined");
+  }
+  rbd::SnapshotMembership membership{
+      .epoch = stored.record.epoch,
+      .admits_older_release = stored.record.protocol_version < kFirstSnapshotProtocolVersion};
+  for (const MemberEntry& member : stored.record.members) {
+    if (member.protocol_range.maximum < kFirstSnapshotProtocolVersion) {
+      return Status(StatusCode::io_error,
+                    fmt::format("node {} is of a release before 0.6.0, whose writes a snapshot "
+                                "cannot exclude. Upgrade or stop it, and repeat the backup",
+                                get_node(member.id)));
+    }
+    membership.members.push_back(member.id);
+  }
+  for (const Departure& departure : stored.record.departures) {
+    membership.departed_members.push_back(departure.member);
+  }
+  return membership;
+}
+
 }  // namespace
 
-// The record names the members whose work a restore must recover, so it is that of the snapshot's
-// instant.
+// The record names the members that confirm the snapshot, and whose work a restore must recover. So
+// it is that of the snapshot's instant.
 Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
                                         const std::filesystem::path& backup_file) try {
   admin::RecordClient voters(config, kBackupVoterTimeout);
-  std::optional<Result<std::uint64_t>> data_size;
-  for (int count = 0; count < kMaxSnapshotAttemptCount && !data_size; ++count) {
+  Status failure;
+  for (int count = 0; count < kMaxSnapshotAttemptCount; ++count) {
+    std::this_thread::sleep_for(count == 0 ? Duration::zero() : kSnapshotRetryDelay);
     const Result<admin::StoredRecord> earlier = voters.read_record();
     INTERLOCK_RETURN_IF_ERROR(earlier.get_status());
-    if (earlier->revision == 0) {
-      return Status(StatusCode::io_error, "the storage is empty, since no node has ever joined");
+    const Result<rbd::SnapshotMembership> membership = make_snapshot_membership(*earlier);
+    INTERLOCK_RETURN_IF_ERROR(membership.get_status());
+    const Result<std::unique_ptr<rbd::Snapshot>> snapshot =
+        rbd::load_module().take_snapshot(config, *membership, [](rbd::AreaAccess& /*areas*/) {});
+    const Result<admin::StoredRecord> later = voters.read_record();
+    INTERLOCK_RETURN_IF_ERROR(later.get_status());
+    failure = later->revision == earlier->revision
+                  ? snapshot.get_status()
+                  : Status(StatusCode::io_error, "the membership changed");
+    if (failure.is_ok()) {
+      SnapshotStream stream(config, *later, **snapshot);
+      return disk::write_backup(std::bind_front(&SnapshotStream::read_bytes, &stream),
+                                stream.get_log_placement(), backup_file);
     }
-    rbd::load_module().read_snapshot(config, [&](rbd::AreaAccess& areas) {
-      const Result<admin::StoredRecord> later = voters.read_record();
-      throw_if_error(later.get_status());
-      if (later->revision == earlier->revision) {
-        SnapshotStream stream(config, *later, areas);
-        data_size = disk::write_backup(std::bind_front(&SnapshotStream::read_bytes, &stream),
-                                       stream.get_log_placement(), backup_file);
-      }
-    });
   }
-  return data_size.value_or(Status(
-      StatusCode::io_error,
-      fmt::format("the membership changed during each of {} snapshots", kMaxSnapshotAttemptCount)));
+  return Status(StatusCode::io_error,
+                fmt::format("none of {} attempts gave a snapshot of one instant. In the last, {}",
+                            kMaxSnapshotAttemptCount, failure.get_message()));
 } catch (const std::invalid_argument& error) {
   return Status(StatusCode::invalid_argument, error.what());
 }
