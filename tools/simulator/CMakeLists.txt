@@ -3,7 +3,7 @@ if(NOT INTERLOCK_BUILD_TESTS)
 endif()
 
 interlock_add_component(simulator
-  SOURCES batch.cpp simulation.cpp
+  SOURCES batch.cpp seed_features.cpp simulation.cpp
           checks/contention_checker.cpp checks/deadlock_checker.cpp checks/exclusion_checker.cpp
           checks/fault_log.cpp checks/history.cpp checks/notice_checker.cpp
           checks/order_checker.cpp checks/outcome_checker.cpp checks/value_checker.cpp
@@ -17,7 +17,7 @@ interlock_add_component(simulator
           scenario/lockspace_client.cpp scenario/lockspace_schedule.cpp
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
-          scenario/fence_schedule.cpp
+          scenario/fence_schedule.cpp scenario/role_change_schedule.cpp checks/witness_checker.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 target_compile_definitions(interlock_simulator INTERFACE
   INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/docs/known-issues.md")
@@ -45,7 +45,8 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/pending_fence_test.cpp
                    tests/range_lock_test.cpp
                    LIBRARIES interlock_simulator)
-interlock_add_test(handover SOURCES tests/handover_test.cpp LIBRARIES interlock_simulator)
+interlock_add_test(handover SOURCES tests/handover_test.cpp tests/cancelled_drain_test.cpp
+                   LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
                    tests/orphan_scale_test.cpp
                    tests/retained_adoption_test.cpp tests/last_member_test.cpp

@@ -1,23 +1,22 @@
 #include "simulator/simulation.hpp"
 
 #include "membership/testing/later_version.hpp"
+#include "simulator/checks/witness_checker.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
 #include "simulator/scenario/fence_schedule.hpp"
 #include "simulator/scenario/handoff_fault_schedule.hpp"
 #include "simulator/scenario/lockspace_schedule.hpp"
 #include "simulator/scenario/orphan_resolver.hpp"
 #include "simulator/scenario/recovery_handler.hpp"
+#include "simulator/scenario/role_change_schedule.hpp"
 #include "simulator/scenario/upgrade_schedule.hpp"
 #include "simulator/scenario/voter_fault_schedule.hpp"
+#include "simulator/seed_features.hpp"
 
 namespace interlock::simulator {
 namespace {
 
 constexpr Duration kMaxLifetime = 1500ms;
-
-bool has_fence_agents(std::uint64_t seed) {
-  return seed >= kFirstFenceSeed && seed < kFirstVoterSeed;
-}
 
 Duration draw_lifetime(Random& random) {
   return random.draw_choice<Duration>({1ms, 3ms, 10ms, 100ms, 400ms, kMaxLifetime});
@@ -102,31 +101,27 @@ VoterOptions make_voter_options(const ClusterOptions& options) {
           .max_clock_drift_ppm = options.max_clock_drift_ppm};
 }
 
-bool is_handoff_seed(std::uint64_t seed) {
-  return seed >= kFirstHandoffSeed && seed < kFirstRangeSeed;
-}
-
 void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgrade_schedule,
-                  std::uint64_t seed, Duration network_delay, bool is_extended,
-                  bool has_planned_changes) {
+                  std::uint64_t seed, Duration network_delay, const SeedFeatures& features) {
   Client client(cluster);
   FaultInjector injector(cluster, random);
-  const bool has_lockspaces = seed >= kFirstLockspaceSeed;
   LockspaceSchedule lockspace_schedule(seed);
   WorkloadProfile profile =
-      draw_workload_profile(random, cluster.get_node_count(), network_delay,
-                            seed >= kFirstRangeSeed && (!has_lockspaces || seed % 3 == 0));
-  if (has_lockspaces) {
-    lockspace_schedule.add_names(profile);
-  } else if (is_handoff_seed(seed)) {
+      draw_workload_profile(random, cluster.get_node_count(), network_delay, features.has_ranges);
+  if (features.has_handoffs) {
     concentrate_workload(random, profile);
   }
+  if (features.has_lockspaces) {
+    lockspace_schedule.add_names(profile);
+  }
   Workload workload(cluster, client, random, std::move(profile));
-  RecoveryHandler recovery_handler(cluster, client, injector, workload, random, is_extended);
+  RecoveryHandler recovery_handler(cluster, client, injector, workload, random,
+                                   features.is_extended);
   OrphanResolver orphan_resolver(cluster, client, workload, random, network_delay);
-  FaultSchedule schedule(cluster, injector, workload, random, is_extended, has_planned_changes);
+  FaultSchedule schedule(cluster, injector, workload, random, features.is_extended,
+                         features.has_planned_changes);
   std::optional<HandoffFaultSchedule> handoff_schedule;
-  if (is_handoff_seed(seed)) {
+  if (features.has_handoffs && !features.has_fence_agents) {
     handoff_schedule.emplace(cluster, injector, schedule, random);
   }
 
@@ -138,11 +133,18 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   cluster.wait_until_stable();
   VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
   std::optional<FenceSchedule> fence_schedule;
-  if (has_fence_agents(seed)) {
+  if (features.has_fence_agents) {
     fence_schedule.emplace(cluster, injector, seed);
+    if (features.has_handoffs) {  // Only now does an operator confirm the fences of its crashes.
+      handoff_schedule.emplace(cluster, injector, schedule, random);
+    }
+  }
+  std::optional<RoleChangeSchedule> role_schedule;
+  if (features.has_role_changes) {
+    role_schedule.emplace(cluster, injector, workload, schedule, seed);
   }
   upgrade_schedule.schedule_finalization(cluster, injector, schedule);
-  if (has_lockspaces) {
+  if (features.has_lockspaces) {
     lockspace_schedule.schedule_change(cluster, injector, schedule);
   }
   schedule.run_faults();
@@ -153,7 +155,7 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
   workload.drain_sessions();
   // A delegation expires first, and then its resource. Either may take two sweeps.
   cluster.wait_until_empty(4 * kMaxLifetime + 2s);
-  if (has_lockspaces) {
+  if (features.has_lockspaces) {
     LockspaceSchedule::check_final_state(cluster);
   }
 }
@@ -162,27 +164,25 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
 
 SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   Random random(seed);
-  const bool has_planned_changes = seed >= kFirstHandoffSeed
-                                       ? seed % 4 == 1
-                                       : seed >= kFirstHandoverSeed && seed < kFirstVoterSeed;
-  const bool is_extended = seed >= kFirstExtendedSeed && !has_planned_changes &&
-                           (seed < kFirstVoterSeed || seed % 4 == 0);
+  const SeedFeatures features = select_features(seed);
   ClusterOptions options = draw_cluster_options(random);
-  if (is_handoff_seed(seed)) {
+  if (features.has_handoffs || features.has_role_changes) {
     options.node_count = std::max<NodeId>(options.node_count, 4);
   }
-  if (is_extended) {
+  options.network.has_unequal_links = features.has_unequal_links;
+  if (features.is_extended) {
     randomize_timing(random, options);
   }
-  if (seed >= kFirstVoterSeed && seed < kFirstHandoffSeed) {
+  if (features.has_voters) {
     options.voters = make_voter_options(options);
   }
-  if (has_fence_agents(seed)) {
+  if (features.has_fence_agents) {
     FenceSchedule::add_fence_agents(options);
   }
   UpgradeSchedule upgrade_schedule(seed);
   options.engine.membership.initial_protocol_version = upgrade_schedule.get_initial_version();
   CheckedCluster cluster(options);
+  WitnessChecker witness_checker(cluster);
   if (is_traced) {
     cluster.get_scheduler().enable_trace();
     const MembershipTiming& timing = options.engine.membership.timing;
@@ -192,8 +192,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   }
   SeedResult result;
   try {
-    run_scenario(cluster, random, upgrade_schedule, seed, options.network.max_delay, is_extended,
-                 has_planned_changes);
+    run_scenario(cluster, random, upgrade_schedule, seed, options.network.max_delay, features);
   } catch (const std::exception& error) {
     result.failure = fmt::format("{} (at {:.6f} s)", error.what(),
                                  get_seconds(cluster.get_scheduler().get_time()));

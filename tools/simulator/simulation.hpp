@@ -30,6 +30,9 @@ inline constexpr std::uint64_t kFirstRangeSeed = 5'000'000'000;
 // Those from this one on use three lockspaces, whose quotas change. They are like the range seeds,
 // but only one in three locks ranges.
 inline constexpr std::uint64_t kFirstLockspaceSeed = 7'000'000'000;
+// Those from this one on draw each of the above independently. Each directed link has a lasting
+// delay of its own, and in half of them operators cancel drains that have outlasted other epochs.
+inline constexpr std::uint64_t kFirstMixedSeed = 8'000'000'000;
 
 struct SeedResult {
   std::optional<std::string> failure;

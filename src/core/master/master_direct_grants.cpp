@@ -28,6 +28,7 @@ bool Master::can_plan_grants(PoolIndex resource_index) const {
   return context_.view.protocol_version >= 8 && recovery_listener_ == nullptr &&
          !resource.is_serving && !resource.is_sealed && !queues_.has_ranges(resource.queues) &&
          queues_.find_first_deferred(resource.queues) == 0 &&
+         !adopted_resources_.contains(resource_index) &&
          (resource.has_chain ||
           (chains_.size() < kMaxChainCount &&
            (context_.view.retiring_nodes & get_node_bit(local_node)) == 0 &&
@@ -41,12 +42,14 @@ bool Master::can_plan_request(PoolIndex lock) const {
 }
 
 // This node's own grants wait for a witness, and its releases need no hop. A demoted node would be
-// slow to answer a recall. A reader of the value in NL may await that answer, so with two owners no
-// silent node can delay it.
+// slow to answer a recall. A reader of the value in NL may await that answer, and so may a
+// conversion that the predecessor does not block. With two owners no silent node can delay those.
 bool Master::can_grant_directly(const GrantChain& chain, PoolIndex predecessor,
                                 PoolIndex successor) const {
   const std::array owners{queues_.get_lock(predecessor).owner, queues_.get_lock(successor).owner};
-  return !(chain.takes_writes && owners[0] == owners[1]) &&
+  const bool blocks_conversions = queues_.get_lock(predecessor).request != 0 ||
+                                  queues_.get_lock(predecessor).held_mode == Mode::EX;
+  return (owners[0] != owners[1] || (!chain.takes_writes && blocks_conversions)) &&
          std::ranges::none_of(owners, [this](MemberId owner) {
            return owner == context_.self || context_.view.is_demoted(get_node(owner));
          });
@@ -178,8 +181,8 @@ void Master::erase_chain(PoolIndex resource) {
 // An owner reports a direct grant before its lock's next message. So this lock has accepted none,
 // and has sent none unless that has been recorded.
 [[gnu::noinline]] void Master::remove_from_chain(PoolIndex lock, bool keeps_held_mode) {
-  const MasterLock& record = queues_.get_lock(lock);
-  auto& grants = chains_.at(record.resource).grants;
+  const PoolIndex resource = queues_.get_lock(lock).resource;
+  auto& grants = chains_.at(resource).grants;
   const auto grant = std::ranges::find(grants, lock, &PlannedGrant::lock);
   for (PlannedGrant& other : grants) {
     if (other.predecessor == lock && (grant != grants.end() || !keeps_held_mode)) {
@@ -189,7 +192,7 @@ void Master::erase_chain(PoolIndex resource) {
   const bool is_planned = grant != grants.end();
   PoolIndex notified_lock = is_planned ? grant->predecessor : 0;
   if (grant != grants.begin() && grant[-1].has_notice &&
-      queues_.find_next_queued(resources_[record.resource].queues, grant[-1].lock) == lock) {
+      queues_.find_next_queued(resources_[resource].queues, grant[-1].lock) == lock) {
     grant[-1].has_notice = false;
     notified_lock = grant[-1].lock;
   }
@@ -200,6 +203,7 @@ void Master::erase_chain(PoolIndex resource) {
   if (is_planned) {
     grants.erase(grant);
   }
+  try_end_recall(resource);
 }
 
 [[gnu::noinline]] bool Master::try_grant_planned_request(PoolIndex lock, ModeRequest request,
@@ -290,6 +294,7 @@ void Master::handle_message(MemberId sender, const DirectGrantAcceptedMessage& m
 }
 
 void Master::finish_chain_operation(PoolIndex resource) {
+  try_end_recall(resource);
   serve_requests(resource);
   finish_operation(resource);
 }
@@ -341,7 +346,18 @@ bool Master::recall_planned_grants(PoolIndex resource) {
   return resources_[resource].has_chain;
 }
 
+bool Master::recall_chain_for_adoption(PoolIndex resource) {
+  const bool has_chain = recall_planned_grants(resource);
+  if (has_chain) {
+    adopted_resources_.insert(resource);
+  } else {
+    adopted_resources_.erase(resource);
+  }
+  return has_chain;
+}
+
 void Master::recall_direct_grants() {
+  adopted_resources_.clear();
   for (auto chain = chains_.begin(); chain != chains_.end();) {
     const PoolIndex resource = (chain++)->first;
     recall_chain(resource);
@@ -364,8 +380,9 @@ void Master::handle_message(MemberId sender, const DirectGrantRecalledMessage& m
   finish_chain_operation(resource);
 }
 
-// Either end of the first direct grant can rule it out. The later ones then cannot happen either,
-// since each of their senders gets its recall before its grant.
+// Either end of the first direct grant can rule it out. The later ones then cannot happen either:
+// each of their senders gets its grant from this node, behind its recall, or directly under a later
+// plan. See DirectGrantState::has_current_successor().
 [[gnu::noinline]] void Master::try_end_recall(PoolIndex resource) {
   if (!resources_[resource].has_recalled_chain) {
     return;

@@ -173,12 +173,13 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   finish_operation(resource);
 }
 
-// Only once, since an adopter may write the value before the lock ends.
+// Only once, since an adopter may write the value before the lock ends. While the resource has a
+// chain, a report may still set the value, so try_end_recall() repeats it.
 void Master::invalidate_departed_write(PoolIndex lock) {
   MasterLock& record = queues_.get_lock(lock);
   if (can_write_value(record.held_mode.value_or(Mode::NL)) && !record.has_invalidated_value &&
       !context_.view.contains(record.owner)) {
-    record.has_invalidated_value = true;
+    record.has_invalidated_value = !resources_[record.resource].has_chain;
     set_value(resources_[record.resource], std::nullopt);
   }
 }

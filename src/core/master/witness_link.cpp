@@ -136,8 +136,11 @@ void WitnessLink::update_witnesses(NodeMask changed_masters) {
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     const std::optional<NodeId> witness = shard_map_.find_witness(shard, local_node);
     const MemberId witness_id = witness ? context_.get_master_id(*witness) : MemberId::none;
+    const bool is_owned = shard_map_.get_owner(shard) == local_node;
+    const bool is_gained = is_owned && !owned_shards_[shard];
+    owned_shards_[shard] = is_owned;
     if (const MemberId previous_id = std::exchange(witness_ids_[shard], witness_id);
-        previous_id != witness_id) {
+        previous_id != witness_id || is_gained) {
       if (previous_id != MemberId::none && context_.is_serving(previous_id)) {
         resets[get_node(previous_id)].shards.push_back(shard);
       }

@@ -14,8 +14,10 @@ namespace interlock {
 // An answer to the local requester waits until the witness has acknowledged every earlier record.
 // So a witness that stops acknowledging has an upper bound on all that this node can ever use.
 //
-// A shard's records last for as long as its master and its witness do. In each epoch, a witness
-// trusts them only after WitnessCompleteMessage, so no answer waits beyond the end of its epoch.
+// A shard's records last for as long as its master and its witness do, unless the master gains the
+// shard. The witness of an owned shard must also know its assigned names and the master's lost
+// locks, for which the former owner's directory stood. In each epoch, a witness trusts the records
+// only after WitnessCompleteMessage, so no answer waits beyond the end of its epoch.
 class WitnessLink {
  public:
   WitnessLink(NodeContext& context, const ShardMap& shard_map, ResourceTable& resources,
@@ -161,6 +163,7 @@ class WitnessLink {
   std::map<PoolIndex, WitnessRecord> pinned_records_;
   // By shard: the master ID of the node that gets its records, or MemberId::none.
   std::vector<MemberId> witness_ids_ = std::vector<MemberId>(kShardCount);
+  ShardSet owned_shards_;
   ShardSet unsynchronized_shards_;  // Their witness lacks records from before it became that.
   bool is_synchronizing_ = false;
   ScanCursor resource_cursor_;

@@ -120,6 +120,12 @@ void move_to_departures(MembershipRecord& record, MemberId id, bool is_graceful,
                                .needs_recovery = needs_recovery && !member->is_provisional,
                                .had_recovery_handler = member->has_recovery_handler,
                                .lease_period = member->timing.lease_period});
+  // A recovery that needs a handler now still needs one after the last such member has departed.
+  if (std::ranges::any_of(record.members, &MemberEntry::has_recovery_handler)) {
+    for (Departure& departure : record.departures) {
+      departure.had_recovery_handler |= departure.needs_recovery && !departure.is_repaired;
+    }
+  }
   update_host_fences(record, id, may_still_write);
   std::erase_if(record.members, [id](const MemberEntry& entry) { return entry.id == id; });
 }

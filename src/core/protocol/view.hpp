@@ -18,9 +18,10 @@ struct Departure {
   static constexpr std::size_t kRequiredFieldCount = 6;
 
   MemberId member = MemberId::none;
-  bool is_graceful = false;           // It left by itself, and stopped handing over grants first.
-  bool needs_recovery = false;        // It may have left writes unfinished.
-  bool had_recovery_handler = false;  // Only a member with a handler may recover it.
+  bool is_graceful = false;     // It left by itself, and stopped handing over grants first.
+  bool needs_recovery = false;  // It may have left writes unfinished.
+  // It had a handler, or a member has had one since. Only a member with a handler may recover it.
+  bool had_recovery_handler = false;
   Duration lease_period{};
   MemberId recoverer = MemberId::none;  // The incarnation that last claimed its recovery.
   // Its recovery handler has completed. Only its persistent locks remain, until they have guards.

@@ -20,7 +20,7 @@ bool RetainedLockService::can_answer_query() const {
   return !queries_.empty() &&
          (queries_.front().second.epoch != context_.view.epoch ||
           reports_.is_expired(queries_.front().second.owner)) &&
-         reports_.have_serving_members_reported() && !takeover_.has_background_work() &&
+         reports_.have_serving_members_reported() && takeover_.is_up_to_date() &&
          !retained_locks_.has_background_work() && !master_.has_recalled_chain();
 }
 

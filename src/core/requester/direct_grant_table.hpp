@@ -23,9 +23,14 @@ struct DirectGrantState {
   Mode mode = Mode::NL;
   std::optional<std::uint32_t> attempt;  // Of the request for `mode`, if that is known.
   bool is_granted = false;
-  ModeMask blocked_modes = 0;  // See SuccessorMessage.
+  FencingToken accepted_token = 0;  // Of the direct grant of `attempt`, if it has had one.
+  ModeMask blocked_modes = 0;       // See SuccessorMessage.
   std::optional<Successor> successor;
   std::optional<EarlyGrant> early_grant;
+
+  // A direct grant can overtake the master's recall of an earlier plan, and any SuccessorMessage of
+  // that plan. Tokens rise within a plan and across plans, so this rules out exactly those.
+  bool has_current_successor() const { return successor && successor->token > accepted_token; }
 };
 
 // By lock. Each of them has MasterBinding::is_awaited, so no other lock pays for a search.

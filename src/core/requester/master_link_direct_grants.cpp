@@ -77,6 +77,8 @@ std::optional<GrantedMessage> MasterLink::accept_direct_grant(PoolIndex lock,
   if (!can_use_direct_grant(lock, message.master) || message.token <= request.recalled_token) {
     return std::nullopt;
   }
+  DirectGrantState& state = get_attempt_state(lock);
+  state.accepted_token = message.token;
   const MasterHandle handle = table_[lock].binding.get_handle();
   context_.outbox.send_held(
       get_node(message.master),
@@ -84,7 +86,7 @@ std::optional<GrantedMessage> MasterLink::accept_direct_grant(PoolIndex lock,
   return GrantedMessage{.handle = handle,
                         .lock = message.lock,
                         .attempt = message.attempt,
-                        .blocked_modes = get_attempt_state(lock).blocked_modes,
+                        .blocked_modes = state.blocked_modes,
                         .value = message.value,
                         .fencing_token = can_write_value(request.request.mode)
                                              ? std::optional(message.token)
@@ -123,7 +125,8 @@ void MasterLink::recall_direct_grants(MemberId master, const DirectGrantRecallMe
   // The master may ignore the lock's earlier updates, so none of them may await an answer.
   const bool has_other_request =
       record.request != 0 && !table_.get_request(lock).request.is_acknowledgement(new_mode);
-  if (!state.is_granted || !state.successor || has_other_request || record.is_persistent ||
+  if (!state.is_granted || !state.has_current_successor() || has_other_request ||
+      record.is_persistent ||
       (get_conflict_mask(new_mode) & get_mode_bit(state.successor->mode)) != 0 ||
       !context_.view.contains(state.successor->owner) ||
       !can_use_direct_grant(lock, state.master)) {

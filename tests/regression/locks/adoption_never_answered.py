@@ -1,4 +1,4 @@
-# case: LOCK-11 @race
+# case: LOCK-11
 """An adoption on a name with a queued request recalls one chain of direct grants after another.
 
 No node fails. Node 0 masters the name, node 1 holds it in EX, and node 2 waits for EX. A handler on

@@ -1,4 +1,4 @@
-# case: LOCK-4 @race
+# case: LOCK-4
 """A PW range lock from `acquire_all` recalls no CR delegation, which then returns a stale value.
 
 Trigger: a name has a valid value block, and is hot in CR on node 1, which gets a delegation. A

@@ -1,5 +1,5 @@
-# case: REC-100 @race
-# case: REC-100 --leave @race
+# case: REC-100
+# case: REC-100 --leave
 """If the only member with a recovery handler fails during the recovery of a node without one, that
 recovery is dropped, and the retained locks are granted although nobody has completed it.
 

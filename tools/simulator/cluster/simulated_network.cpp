@@ -19,6 +19,9 @@ SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler, Random& random,
       links_(node_count * node_count) {
   for (std::size_t index = 0; index < links_.size(); ++index) {
     links_[index].destination = index % node_count;
+    if (options.has_unequal_links) {
+      links_[index].delay_divisor = random.draw_choice({1, 1, 10, 100, 100, 100});
+    }
   }
 }
 
@@ -26,7 +29,8 @@ void SimulatedNetwork::send_messages(MemberId sender, MemberId receiver, std::st
   Link& link = links_[get_link_index(get_node(sender), get_node(receiver))];
   const auto draw_arrival_time = [&] {
     return scheduler_.get_time() +
-           random_.draw_duration(options_.min_delay, options_.max_delay + link.extra_delay);
+           random_.draw_duration(options_.min_delay / link.delay_divisor,
+                                 options_.max_delay / link.delay_divisor + link.extra_delay);
   };
   TrueTime arrival_time = draw_arrival_time();
   while (!bytes.empty()) {

@@ -18,6 +18,8 @@ struct NetworkOptions {
   Duration max_delay = 200us;
   // The chance that a message arrives later than its predecessor in the same send.
   std::uint32_t split_percent = 0;
+  // Each directed link is then up to 100 times as fast, for the whole run.
+  bool has_unequal_links = false;
 };
 
 class NetworkEndpoints {
@@ -78,6 +80,7 @@ class SimulatedNetwork {
     ByteQueue messages;
     std::size_t message_count = 0;
     std::uint32_t hold_count = 0;
+    std::int64_t delay_divisor = 1;
     Duration extra_delay{};
     bool is_scheduled = false;
   };

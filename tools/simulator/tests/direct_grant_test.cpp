@@ -132,6 +132,22 @@ TEST_F(DirectGrantTest, QueuedConversionPrecedesNamedSuccessor) {
   EXPECT_TRUE(waiter.is_pending());
 }
 
+// LOCK-1.
+TEST_F(DirectGrantTest, GrantThatOvertakesRecallIgnoresRecalledSuccessor) {
+  ClientLock& converter = acquire_lock(kHolderNode, name_, Mode::NL);
+  cluster_.run_for(10ms);
+  injector_.cut_links(get_node_bit(kMasterNode), get_node_bit(kSuccessorNode) | get_node_bit(0),
+                      false, 50ms);
+  cluster_.queue_conversion(converter, Mode::EX);
+  client_.release_lock(holder_);
+  ASSERT_EQ(cluster_.wait_for_outcome(converter), StatusCode::ok);
+  ASSERT_TRUE(hand_off(converter, successor_));
+
+  EXPECT_FALSE(hand_off(successor_, last_waiter_));
+  EXPECT_EQ(cluster_.wait_for_outcome(last_waiter_), StatusCode::ok);
+  EXPECT_GT(last_waiter_.fencing_token, successor_.fencing_token);
+}
+
 TEST_F(DirectGrantTest, FailedHolderRetainsNothingThatItHasGranted) {
   stall_reports(get_node_bit(kHolderNode));
   ASSERT_TRUE(hand_off(holder_, successor_));

@@ -93,6 +93,33 @@ TEST_F(HandoverTest, MovesResourceWhoseLocksNeedSeveralMessages) {
   EXPECT_EQ(get_statistics(0).mastered_lock_count, kLockCount);
 }
 
+// LOCK-2.
+TEST_F(HandoverTest, RestoresLockThatSuspendedDelegationCoversAfterItsDestinationFails) {
+  const std::string name = make_name(kFailingNode, 2);
+  acquire_lock(0, name, Mode::NL);
+  obtain_delegation(1, name, Mode::PR);
+  injector_.drain_node(kFailingNode);
+  wait_for_message(TransferMessage::kType);
+  injector_.cut_links(0b0101, get_node_bit(1), false, 90ms);
+  const MemberId destination = cluster_.get_member(2);
+  injector_.crash_node(2, true);
+  cluster_.get_network().truncate_link(2, 1, 0);
+  cluster_.wait_until(
+      [&] { return !cluster_.get_engine(1).get_membership().get_view().contains(destination); });
+  ClientLock& reader = request_lock(1, name, Mode::PR);
+  ASSERT_EQ(reader.outcome, StatusCode::ok);
+  const ClientLock& writer = request_lock(0, name, Mode::EX);
+
+  cluster_.wait_until([this] {
+    return cluster_.get_engine(0).get_rebuild_progress().phase == RebuildPhase::recovering;
+  });
+  cluster_.run_for(20ms);
+  recover_member(destination);
+  EXPECT_TRUE(writer.is_pending());
+  client_.release_lock(reader);
+  EXPECT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
+}
+
 class WideHandoverTest : public TakeoverTest {
  protected:
   static constexpr NodeId kWideNodeCount = 16;

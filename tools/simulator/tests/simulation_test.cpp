@@ -158,6 +158,12 @@ TEST(SimulationTest, KeepsEveryPromiseOnRangeSeeds) {
   verify_seeds(kFirstRangeSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 5, kRequiredRangeCoverage);
 }
 
+TEST(SimulationTest, KeepsEveryPromiseOnMixedSeeds) {
+  verify_seeds(kFirstMixedSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
+               {{"engine", {"accepted_direct_grant"}},
+                {"fault", {"cancelled_drain", "cancelled_quiesce", "epoch_in_retirement"}}});
+}
+
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
   std::size_t previous_digest = 0;
   for (std::uint64_t seed = 0; seed < 20; ++seed) {

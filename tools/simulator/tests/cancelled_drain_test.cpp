@@ -1,0 +1,89 @@
+// A node gets its shards back before its handover has ended, so no master ID changes.
+#include "simulator/tests/takeover_fixture.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+constexpr int kBallastCount = 400;
+
+class CancelledDrainTest : public TakeoverTest {
+ protected:
+  // Handovers and restorations then move about one lock per round trip.
+  static ClusterOptions make_slow_options() {
+    ClusterOptions options = make_options();
+    options.engine.slice_size = 1;
+    options.engine.policy.placement = Placement::adaptive;
+    options.network = {1ms, 1ms, 0};
+    return options;
+  }
+  CancelledDrainTest() : TakeoverTest(make_slow_options()) { cluster_.run_for(10ms); }
+
+  void add_ballast(NodeId owner, NodeId master, NodeId witness) {
+    for (int index = 0; index < kBallastCount; ++index) {
+      request_unchecked_lock(owner, make_name(master, witness), Mode::NL);
+    }
+    cluster_.run_for(100ms);
+  }
+  // Returns an EX lock of `node`, to which adaptive placement has assigned `name`.
+  ClientLock& assign_name(NodeId node, std::string_view name) {
+    ClientLock* lock = &acquire_lock(node, name, Mode::EX);
+    while (cluster_.get_master(*lock) != node) {
+      client_.release_lock(*lock);
+      cluster_.run_for(5ms);
+      lock = &acquire_lock(node, name, Mode::EX);
+    }
+    return *lock;
+  }
+  void set_drained(NodeId node, bool is_drained) {
+    is_drained ? injector_.drain_node(node) : injector_.promote_node(node);
+    cluster_.wait_until(
+        [&] { return ((get_view().retiring_nodes & get_node_bit(node)) != 0) == is_drained; });
+  }
+  void demote_other_node(NodeId node) {
+    injector_.demote_node(node);
+    cluster_.wait_until([&] { return get_view().is_demoted(node); });
+  }
+};
+
+// LOCK-8.
+TEST_F(CancelledDrainTest, WitnessKnowsAssignedNameOfRegainedShard) {
+  add_ballast(1, kFailingNode, 0);
+  const std::string name = make_name(2, kFailingNode);
+  const ClientLock& holder = assign_name(kFailingNode, name);
+  set_drained(kFailingNode, true);
+  demote_other_node(2);
+  cluster_.run_for(100ms);
+  set_drained(kFailingNode, false);
+  cluster_.wait_until_stable();
+  ASSERT_EQ(cluster_.get_master(holder), kFailingNode);
+
+  pause_and_demote_node(200ms);
+  const ClientLock& waiter = request_lock(0, name, Mode::EX);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(waiter.is_pending());
+}
+
+// LOCK-9.
+TEST_F(CancelledDrainTest, WitnessTrustsNoRegainedShardWithLostLock) {
+  add_ballast(kFailingNode, 2, 1);
+  add_ballast(1, kFailingNode, 0);
+  ClientLock& dominant_lock = assign_name(2, name_);
+  client_.request_conversion(dominant_lock, Mode::NL);
+  const ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
+  client_.release_lock(dominant_lock);
+  set_drained(kFailingNode, true);
+  cluster_.run_for(50ms);
+  demote_other_node(2);
+  cluster_.run_for(50ms);
+  set_drained(kFailingNode, false);
+  cluster_.run_for(20ms);
+  ASSERT_EQ(cluster_.get_master(holder), std::nullopt);
+
+  crash_node();
+  const ClientLock& waiter = request_lock(0, name_, Mode::EX);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(waiter.is_pending());
+}
+
+}  // namespace
+}  // namespace interlock::simulator
