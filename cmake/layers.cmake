@@ -40,8 +40,8 @@ declare_component(disk config metrics persistent posix protocol shared_storage t
 declare_component(device config persistent posix protocol shared_storage)
 declare_component(voter arbiter config metrics posix protocol shared_storage transport)
 declare_component(rbd config persistent posix protocol shared_storage)
-declare_component(backends arbiter config device disk membership posix protocol rbd shared_storage
-                  voter)
+declare_component(backends arbiter config device disk membership persistent posix protocol rbd
+                  shared_storage voter)
 declare_component(admin backends config deadlock disk engine lock membership metrics posix protocol
                   recovery shared_storage transport voter)
 

@@ -132,6 +132,9 @@ void QuorumClient::receive_reply(MonotonicTime now, std::uint32_t voter_id, Repl
       continue;
     }
     const VoterState other = std::move(other_reply->state);
+    if (!observe_runs(state, other)) {
+      return;
+    }
     const Acceptor& first = state.acceptor;
     const Acceptor& second = other.acceptor;
     const Duration renewal_age = std::min(reply.renewal_age, other_reply->renewal_age);
@@ -144,6 +147,25 @@ void QuorumClient::receive_reply(MonotonicTime now, std::uint32_t voter_id, Repl
     return;
   }
   entry->second.replies[voter_id] = std::move(reply);
+}
+
+// A single new run has caught up with two voters that have kept their memory.
+bool QuorumClient::observe_runs(const VoterState& first, const VoterState& second) {
+  std::array<Ballot, kVoterCount> runs;
+  int changed_count = 0;
+  for (std::uint32_t id = 0; id < kVoterCount; ++id) {
+    runs[id] = std::max(first.runs[id], second.runs[id]);
+    changed_count += runs_ && runs[id] != (*runs_)[id] ? 1 : 0;
+  }
+  runs_ = runs;
+  if (changed_count < 2) {
+    return true;
+  }
+  ++restart_count_;
+  for (const auto& [id, operation] : std::exchange(operations_, {})) {
+    complete_operation(operation, make_unavailable_reply("a majority of the voters has restarted"));
+  }
+  return false;
 }
 
 void QuorumClient::finish_round(MonotonicTime now, PendingOperation operation,

@@ -47,6 +47,9 @@ class QuorumClient {
   void receive_reply(MonotonicTime now, std::uint32_t voter_id, Reply reply);
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
+  // Rises when two voters have restarted between two quorums, so that both may have been reverted.
+  // Each pending operation then ends as `unavailable`.
+  std::uint64_t get_restart_count() const { return restart_count_; }
   ClientOutput take_output() { return std::exchange(output_, {}); }
 
  private:
@@ -76,6 +79,8 @@ class QuorumClient {
                    Duration delay = {});
   void start_prepare(MonotonicTime now, PendingOperation operation);
   void retry_after_conflict(MonotonicTime now, PendingOperation operation);
+  // Returns false if it has ended the operations.
+  bool observe_runs(const VoterState& first, const VoterState& second);
   void finish_round(MonotonicTime now, PendingOperation operation, const Quorum& quorum);
   void finish_heartbeat_read(const PendingOperation& operation, const Quorum& quorum);
   void use_committed_record(MonotonicTime now, PendingOperation operation, const Record& record);
@@ -88,6 +93,8 @@ class QuorumClient {
   std::uint64_t highest_ballot_counter_ = 0;
   MonotonicTime backoff_end_time_;         // No operation prepares a ballot before it.
   std::array<Slot, kMaxNodeCount> slots_;  // The newest that any voter has returned.
+  std::optional<std::array<Ballot, kVoterCount>> runs_;  // Of the latest quorum.
+  std::uint64_t restart_count_ = 0;
   ClientOutput output_;
 };
 

@@ -94,17 +94,18 @@ Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& defini
   return {};
 }
 
-void carry_over_lockspaces(const MembershipRecord& newest, MembershipRecord& record) {
-  const LockspaceTable& restored = record.lockspaces.value;
-  const LockspaceTable& table = newest.lockspaces.value;
-  const bool is_extension =
-      restored.is_empty() ||
-      (restored.marker == table.marker &&
-       std::ranges::mismatch(restored.definitions, table.definitions, {},
-                             &LockspaceDefinition::name, &LockspaceDefinition::name)
-               .in1 == restored.definitions.end());
-  if (is_extension && record.protocol_version >= kLockspaceProtocolVersion) {
-    record.lockspaces = newest.lockspaces;
+void carry_over_settings(const MembershipRecord& newest, MembershipRecord& record) {
+  record.protocol_version = std::max(record.protocol_version, newest.protocol_version);
+  LockspaceTable& table = record.lockspaces.value;
+  if (table.is_empty()) {
+    table = newest.lockspaces.value;
+  }
+  for (const LockspaceDefinition& definition : newest.lockspaces.value.definitions) {
+    if (const std::optional<LockspaceId> lockspace = table.find_lockspace(definition.name)) {
+      table.definitions[*lockspace] = definition;
+    } else {
+      table.definitions.push_back(definition);
+    }
   }
 }
 

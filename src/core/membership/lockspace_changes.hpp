@@ -26,8 +26,9 @@ Status validate_lockspaces(const LockspaceTable& table);
 Status put_lockspace(MembershipRecord& record, const LockspaceDefinition& definition,
                      LockspaceMarkerSeed seed);
 
-// Gives a restored `record` the lockspaces of `newest`, unless its lock log may have names that
-// those would not explain.
-void carry_over_lockspaces(const MembershipRecord& newest, MembershipRecord& record);
+// Gives a rebuilt `record` the higher protocol version of the two, and each lockspace definition of
+// `newest`. The marker and the lockspace IDs of `record` stay, since its lock log has them. The
+// result may exceed the limits of validate_lockspaces().
+void carry_over_settings(const MembershipRecord& newest, MembershipRecord& record);
 
 }  // namespace interlock

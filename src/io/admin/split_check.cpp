@@ -229,8 +229,8 @@ class RunVerifier {
 
   // Checks the invariant of split_check.hpp, and sets wait_.awaited_nodes.
   Status verify_awaited_nodes() {
-    const disk::AwaitedScope scope = gate_.get_awaited_scope();
-    const NodeMask nodes = undecided_nodes_ & get_scope_nodes(scope);
+    const NodeMask nodes =
+        gate_.get_awaited_scope() == disk::AwaitedScope::no_node ? 0 : undecided_nodes_;
     if (nodes != 0 && !is_run_in_use_) {
       INTERLOCK_RETURN_IF_ERROR(poll_disk());
     }
@@ -241,15 +241,7 @@ class RunVerifier {
         wait_.awaited_nodes |= get_node_bit(peer.id);
       }
     }
-    return wait_.awaited_nodes == 0 ? Status() : make_wait_verdict(scope);
-  }
-
-  NodeMask get_scope_nodes(disk::AwaitedScope scope) const {
-    if (scope == disk::AwaitedScope::recorded_members) {
-      const NodeReport report = inspector_.make_report({.includes_keys = false});
-      return report.record.epoch != 0 ? report.record.get_member_nodes() : ~NodeMask{0};
-    }
-    return scope == disk::AwaitedScope::no_node ? 0 : ~NodeMask{0};
+    return wait_.awaited_nodes == 0 ? Status() : make_wait_verdict();
   }
 
   // Reads the keep-outs. A changing heartbeat is a member's voucher, which needs no link to it.
@@ -290,7 +282,7 @@ class RunVerifier {
                                   : Status();
   }
 
-  Status make_wait_verdict(disk::AwaitedScope scope) const {
+  Status make_wait_verdict() const {
     std::vector<std::string> descriptions;
     visit_nodes(wait_.awaited_nodes, [&](NodeId node) {
       descriptions.push_back(
@@ -307,7 +299,7 @@ class RunVerifier {
     } else if (request_.identity.is_relocated) {
       cause = "the image may have been copied or moved";
       risk = "may still use the original";
-    } else if (scope == disk::AwaitedScope::recorded_members) {
+    } else if (gate_.get_continuity().is_on_original) {
       cause = "the disk service has restarted while this node had no contact with it";
       risk = "may have used a newer image";
     }

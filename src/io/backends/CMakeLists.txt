@@ -1,3 +1,5 @@
-interlock_add_component(backends SOURCES backends.cpp stamped_backend.cpp stamper.cpp
-                        LIBRARIES interlock_device interlock_disk interlock_membership
-                        interlock_rbd interlock_voter_client)
+interlock_add_component(backends
+  SOURCES backends.cpp freshness.cpp operator_storage.cpp stamped_backend.cpp stamper.cpp
+          storage_settings.cpp
+  LIBRARIES interlock_device interlock_disk interlock_membership interlock_rbd
+            interlock_voter_client PkgConfig::xxhash)

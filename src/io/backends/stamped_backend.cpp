@@ -1,6 +1,7 @@
 #include "backends/stamped_backend.hpp"
 
 #include "backends/backends.hpp"
+#include "posix/clock.hpp"
 
 namespace interlock::backends {
 namespace {
@@ -60,7 +61,8 @@ class StampedDevice final : public shared_storage::DataDevice {
 
 StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
                                std::function<void()> report_admission)
-    : store_(open_data_store(config)),
+    : lease_period_(config.timing.lease_period),
+      store_(open_data_store(config)),
       voters_(voter::open_quorum_arbiter(config)),
       stamper_(config, node, *store_, *voters_, std::move(report_admission)) {}
 
@@ -80,11 +82,18 @@ void StampedBackend::submit_request(ControlRequest request, ReplyCallback callba
   if (report_refusal(request.id, callback)) {
     return;
   }
-  if (request.operation != ControlOperation::swap_record ||
-      get_incarnation_number(request.issuer) != 0) {
+  if (request.operation == ControlOperation::read_record ||
+      request.operation == ControlOperation::read_heartbeats) {
     voters_->submit_request(std::move(request), std::move(callback));
-    return;
+  } else if (request.operation == ControlOperation::swap_record &&
+             get_incarnation_number(request.issuer) == 0) {
+    submit_join(std::move(request), std::move(callback));
+  } else {
+    submit_member_change(std::move(request), std::move(callback));
   }
+}
+
+void StampedBackend::submit_join(ControlRequest request, ReplyCallback callback) {
   stamper_.request_comparison(
       [this, swap = std::move(request), reply = std::move(callback)](const Status& status) {
         if (status.is_ok()) {
@@ -93,6 +102,41 @@ void StampedBackend::submit_request(ControlRequest request, ReplyCallback callba
           reply({swap.id, ControlOutcome::unavailable, 0, std::string(status.get_message())});
         }
       });
+}
+
+void StampedBackend::submit_member_change(ControlRequest request, ReplyCallback callback) {
+  const auto is_deferred = [this](std::uint64_t request_id, const ReplyCallback& reply) {
+    if (stamper_.has_compared()) {
+      return false;
+    }
+    stamper_.schedule_comparison();
+    reply({request_id, ControlOutcome::unavailable, 0,
+           "the restarted voters are being compared with the storage"});
+    return true;
+  };
+  if (is_deferred(request.id, callback)) {
+    return;
+  }
+  const bool is_renewal = request.operation == ControlOperation::write_heartbeat;
+  voters_->submit_request(std::move(request), [this, is_deferred, is_renewal,
+                                               finish = std::move(callback)](ControlReply reply) {
+    if (reply.outcome != ControlOutcome::fenced && is_deferred(reply.id, finish)) {
+      return;
+    }
+    if (is_renewal && reply.outcome == ControlOutcome::ok) {
+      observe_renewal();
+    }
+    finish(std::move(reply));
+  });
+}
+
+// Voters that were reverted with their memory keep their runs. The lease does not wait for this
+// comparison, since a node that pauses during a stall of the storage would then be evicted.
+void StampedBackend::observe_renewal() {
+  const MonotonicTime now = posix::read_boot_clock();
+  if (now - lease_period_ > std::exchange(renewal_time_, now)) {
+    stamper_.schedule_comparison();
+  }
 }
 
 void StampedBackend::fence_writer(MemberId target, CompletionCallback callback) {
@@ -105,11 +149,12 @@ void StampedBackend::fence_writer(MemberId target, CompletionCallback callback) 
 }
 
 bool StampedBackend::report_refusal(std::uint64_t request_id, const ReplyCallback& callback) const {
-  std::string refusal = stamper_.get_refusal();
-  if (refusal.empty()) {
+  std::optional<ControlReply> refusal = stamper_.get_refusal();
+  if (!refusal) {
     return false;
   }
-  callback({request_id, ControlOutcome::wrong_disk, 0, std::move(refusal)});
+  refusal->id = request_id;
+  callback(*std::move(refusal));
   return true;
 }
 

@@ -6,8 +6,8 @@
 
 namespace interlock::backends {
 
-// Passes the join, the fences and the flushes through a Stamper. After a refusal, every control
-// request gets `wrong_disk`, which stops the node.
+// Passes each change of the voters, the fences and the flushes through a Stamper. After a refusal,
+// every control request gets `wrong_disk` or `fenced`, which stops the incarnation.
 class StampedBackend final : public shared_storage::StorageBackend,
                              private shared_storage::Arbiter,
                              private shared_storage::DataFence {
@@ -25,11 +25,16 @@ class StampedBackend final : public shared_storage::StorageBackend,
 
  private:
   void submit_request(ControlRequest request, ReplyCallback callback) override;
+  void submit_join(ControlRequest request, ReplyCallback callback);
+  void submit_member_change(ControlRequest request, ReplyCallback callback);
+  void observe_renewal();
   std::string describe_delay() const override { return voters_->describe_delay(); }
   void fence_writer(MemberId target, CompletionCallback callback) override;
   // Returns whether it has run `callback`.
   bool report_refusal(std::uint64_t request_id, const ReplyCallback& callback) const;
 
+  const Duration lease_period_;
+  MonotonicTime renewal_time_ = kNever;  // Only the thread of voters_ uses it.
   std::unique_ptr<shared_storage::DataStore> store_;
   std::unique_ptr<voter::QuorumArbiter> voters_;
   Stamper stamper_;

@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "arbiter/messages.hpp"
+#include "backends/freshness.hpp"
+#include "backends/storage_settings.hpp"
 #include "base/retry_cause.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
-#include "protocol/fencing_clock.hpp"
 
 namespace interlock::backends {
 namespace {
@@ -24,8 +25,6 @@ using shared_storage::kStampSlotSize;
 constexpr std::uint32_t kFirstStampProtocolVersion = 8;
 constexpr Duration kWaitRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kErrorRetryDelay = std::chrono::milliseconds(100);
-// A read of a local file may see a part of a concurrent write.
-constexpr int kMaxReadCount = 3;
 
 // Its message is short enough to need no allocation.
 Status make_stopped_status() { return {StatusCode::fenced, "fenced"}; }
@@ -88,6 +87,12 @@ void Stamper::request_comparison(Callback callback) {
   state_changed_.notify_one();
 }
 
+void Stamper::schedule_comparison() {
+  const std::lock_guard lock(mutex_);
+  is_comparison_due_ = true;
+  state_changed_.notify_one();
+}
+
 void Stamper::observe_record(MemberId self, std::uint64_t revision,
                              const MembershipRecord& record) {
   Membership membership{self, {record.epoch, revision}};
@@ -103,6 +108,8 @@ void Stamper::observe_record(MemberId self, std::uint64_t revision,
   }
   const MemberEntry* own_entry = record.find_member(node_);
   membership.is_member = own_entry != nullptr && own_entry->id == self;
+  membership.settings_slot =
+      std::make_shared<const std::string>(encode_settings_slot(revision, record, cluster_id_));
   const std::lock_guard lock(mutex_);
   membership_ = std::move(membership);
   state_changed_.notify_one();
@@ -113,7 +120,7 @@ void Stamper::observe_fence(MemberId target) {
   arbiter::add_fence(fences_, target);
 }
 
-std::string Stamper::get_refusal() const {
+std::optional<ControlReply> Stamper::get_refusal() const {
   const std::lock_guard lock(mutex_);
   return refusal_;
 }
@@ -167,7 +174,7 @@ Duration Stamper::get_oldest_flush_age() const {
 }
 
 bool Stamper::has_work() const {
-  return comparison_callback_ || !flushes_.empty() ||
+  return comparison_callback_ || is_comparison_due_ || !flushes_.empty() ||
          (membership_.is_member && membership_.position != confirmed_stamp_.position);
 }
 
@@ -178,9 +185,9 @@ void Stamper::run_steps() {
     if (is_stopping_) {
       break;
     }
-    const bool is_joining = static_cast<bool>(comparison_callback_);
+    const bool needs_comparison = comparison_callback_ || is_comparison_due_;
     lock.unlock();
-    const Status status = is_joining ? run_comparison() : run_stamp();
+    const Status status = needs_comparison ? run_comparison() : run_stamp();
     lock.lock();
     wait_cause_ = status.get_message();
     if (!status.is_ok()) {
@@ -188,19 +195,27 @@ void Stamper::run_steps() {
                               [this] { return is_stopping_; });
     }
   }
-  const RecordPosition position = membership_.position;
   lock.unlock();
-  store_own_stamp(position, /*is_durable=*/true);
+  store_own_stamp(/*is_durable=*/true);
 }
 
-// Once is enough, since the engine refuses a record that is older than one that it has seen.
+// A failed attempt is not repeated here, so that it delays no flush. The next request does that.
 Status Stamper::run_comparison() {
-  Status status = has_compared_ ? Status() : compare_before_join();
-  has_compared_ = status.is_ok();
   std::unique_lock lock(mutex_);
+  const bool is_due = std::exchange(is_comparison_due_, false) || !has_compared();
+  lock.unlock();
+  const std::uint64_t restart_count = voters_.get_restart_count();
+  Status status = is_due ? compare_sides() : Status();
+  record_refusal(status);
+  if (is_due && status.is_ok()) {
+    compared_restart_count_ = restart_count;
+  }
+  lock.lock();
   const Callback callback = std::exchange(comparison_callback_, nullptr);
   lock.unlock();
-  callback(status);
+  if (callback) {
+    callback(status);
+  }
   return status;
 }
 
@@ -208,18 +223,24 @@ Status Stamper::run_stamp() {
   std::unique_lock lock(mutex_);
   const Membership membership = membership_;
   const std::uint64_t last_number = last_flush_number_;
-  const bool may_write = membership.is_member && refusal_.empty();
+  const bool may_write = membership.is_member && !refusal_;
   lock.unlock();
   Status status = may_write ? verify_before_stamp(membership) : make_stopped_status();
   if (status.is_ok()) {
     status = write_stamp(membership);
+  }
+  if (may_write) {
+    record_refusal(status);
+  }
+  if (status.get_code() == kStaleCode) {
+    status = {StatusCode::io_error, status.get_message()};
   }
   if (!is_wait(status)) {
     complete_flushes([last_number](const Flush& flush) { return flush.number <= last_number; },
                      status);
   }
   if (status.is_ok()) {
-    store_own_stamp(membership.position, /*is_durable=*/false);
+    store_own_stamp(/*is_durable=*/false);
     if (!is_admitted_.exchange(true)) {
       report_admission_();
     }
@@ -227,37 +248,40 @@ Status Stamper::run_stamp() {
   return status;
 }
 
-// Each side is read after the other's claim on it, so a concurrent stamp causes no refusal.
-Status Stamper::compare_before_join() {
-  Result<Stamps> stored = verify_storage({});
-  INTERLOCK_RETURN_IF_ERROR(stored.get_status());
-  const Result<RecordPosition> position = read_record_position();
-  INTERLOCK_RETURN_IF_ERROR(position.get_status());
+Status Stamper::compare_sides() {
   const Stamp own_stamp = arbiter::find_stamp(own_file_.load_stamps(), node_);
-  const RecordPosition stored_position = arbiter::find_highest_position(*stored);
-  if (const RecordPosition seen = std::max(stored_position, own_stamp.position); seen > *position) {
-    return refuse(fmt::format(
-        "the voters' membership record has epoch {} and revision {}, but {} has epoch {} and "
-        "revision {}, so the voters were reverted. Reset them, with `--highest-token {}` or more",
-        position->epoch, position->revision,
-        seen == stored_position ? "the storage" : escape_bytes(own_file_.get_path().native()),
-        seen.epoch, seen.revision, FencingToken{seen.epoch + 1} << FencingClock::kCounterBitCount));
+  const Result<RecordPosition> position = verify_freshness(
+      {.read_voter_stamps = [this] { return read_voter_stamps({}); },
+       .read_stamp_area = [this] { return read_slots(0, kMaxNodeCount); },
+       .read_record =
+           [this] {
+             voters_.submit_request({.operation = ControlOperation::read_record, .issuer = issuer_},
+                                    make_result_callback(reply_));
+             return wait_for_reply();
+           },
+       .is_fenced_by_voters = std::bind_front(&Stamper::is_fenced_by_voters, this)},
+      cluster_id_);
+  INTERLOCK_RETURN_IF_ERROR(position.get_status());
+  if (own_stamp.position > *position) {
+    return make_reversion_error(*position, escape_bytes(own_file_.get_path().native()),
+                                own_stamp.position);
   }
   // This finds voters that were reverted with the storage. A later record may be that of a reset.
-  return own_stamp.position == *position ? read_stamps(node_, 1, {own_stamp}).get_status()
-                                         : Status();
+  return own_stamp.position == *position && own_stamp.writer != MemberId::none
+             ? verify_slots({own_stamp})
+             : Status();
 }
 
-Result<RecordPosition> Stamper::read_record_position() try {
-  const Result<ControlReply> reply = run_request([this](auto callback) {
-    voters_.submit_request({.operation = ControlOperation::read_record, .issuer = issuer_},
-                           std::move(callback));
-  });
-  INTERLOCK_RETURN_IF_ERROR(reply.get_status());
-  return RecordPosition{reply->revision == 0 ? 0 : decode_record(reply->bytes).epoch,
-                        reply->revision};
-} catch (const ProtocolError& error) {
-  return refuse(error.what());
+Result<bool> Stamper::is_fenced_by_voters(MemberId member) {
+  voters_.exchange_stamps(member, {}, make_result_callback(reply_));
+  std::optional<ControlReply> reply = wait_for_result(reply_);
+  if (!reply) {
+    return make_stopped_status();
+  }
+  if (reply->outcome == ControlOutcome::unavailable) {
+    return make_wait_status(std::move(reply->bytes));
+  }
+  return reply->outcome == ControlOutcome::fenced;
 }
 
 Status Stamper::verify_before_stamp(const Membership& membership) {
@@ -265,9 +289,8 @@ Status Stamper::verify_before_stamp(const Membership& membership) {
     return verify_admission(membership);
   }
   // Another member may have departed because it has found the storage reverted.
-  return membership.position != confirmed_stamp_.position
-             ? verify_storage({}).get_status()
-             : read_stamps(node_, 1, {confirmed_stamp_}).get_status();
+  return membership.position != confirmed_stamp_.position ? verify_storage({}).get_status()
+                                                          : verify_slots({confirmed_stamp_});
 }
 
 Status Stamper::verify_admission(const Membership& membership) {
@@ -290,73 +313,112 @@ Status Stamper::verify_admission(const Membership& membership) {
 
 Status Stamper::write_stamp(const Membership& membership) {
   const Stamp stamp{membership.self, ++written_count_, membership.position};
-  buffer_ = voter::encode_stamp(stamp, cluster_id_);
-  buffer_.resize(kStampSlotSize);
+  buffer_ = *membership.settings_slot;
+  buffer_.replace(0, voter::kStampSize, voter::encode_stamp(stamp, cluster_id_));
   INTERLOCK_RETURN_IF_ERROR(run_transfer([this](Callback callback) {
     return device_->write(node_ * kStampSlotSize, std::as_bytes(std::span(buffer_)),
                           /*is_durable=*/true, std::move(callback));
   }));
-  INTERLOCK_RETURN_IF_ERROR(exchange_stamps({stamp}, {}).get_status());
+  INTERLOCK_RETURN_IF_ERROR(publish_stamp(stamp));
   confirmed_stamp_ = stamp;
   return {};
 }
 
+// Gives `stamp` to the voters, and requires their other stamps on the storage. The first read runs
+// while the voters store it, and suffices unless another node has stamped meanwhile.
+Status Stamper::publish_stamp(const Stamp& stamp) {
+  voters_.exchange_stamps(issuer_, {{stamp}}, make_result_callback(reply_));
+  const Result<std::string> slots = read_slots_of(other_stamps_);
+  const Result<ControlReply> reply = wait_for_reply();
+  INTERLOCK_RETURN_IF_ERROR(reply.get_status());
+  INTERLOCK_RETURN_IF_ERROR(slots.get_status());
+  other_stamps_ = decode<Stamps>(reply->bytes);
+  std::erase_if(other_stamps_,
+                [this](const Stamp& other) { return get_node(other.writer) == node_; });
+  return arbiter::find_missing_stamp(other_stamps_,
+                                     voter::decode_stamp_table(*slots, kStampSlotSize, cluster_id_))
+             ? verify_slots(other_stamps_)
+             : Status();
+}
+
 // Returns the stamps of the storage.
 Result<Stamps> Stamper::verify_storage(std::vector<MemberId> fences) {
-  Result<Stamps> required = exchange_stamps({}, std::move(fences));
+  Result<Stamps> required = read_voter_stamps(std::move(fences));
   INTERLOCK_RETURN_IF_ERROR(required.get_status());
   arbiter::merge_stamps(*required, {confirmed_stamp_});
-  return read_stamps(0, kMaxNodeCount, *required);
+  const Result<std::string> area =
+      read_required_stamps([this] { return read_slots(0, kMaxNodeCount); }, *required, cluster_id_);
+  INTERLOCK_RETURN_IF_ERROR(area.get_status());
+  return voter::decode_stamp_table(*area, kStampSlotSize, cluster_id_);
 }
 
-Result<Stamps> Stamper::read_stamps(NodeId first_node, std::size_t node_count,
-                                    const Stamps& required) {
-  buffer_.resize(node_count * kStampSlotSize);
-  for (int read_count = 1;; ++read_count) {
-    INTERLOCK_RETURN_IF_ERROR(run_transfer([&](Callback callback) {
-      return device_->read(first_node * kStampSlotSize, std::as_writable_bytes(std::span(buffer_)),
-                           std::move(callback));
-    }));
-    Stamps stored = voter::decode_stamp_table(buffer_, kStampSlotSize, cluster_id_);
-    const std::optional<Stamp> missing = arbiter::find_missing_stamp(required, stored);
-    if (!missing) {
-      return stored;
-    }
-    if (read_count == kMaxReadCount) {
-      return refuse(fmt::format(
-          "the storage is an older copy or a clone: it lacks stamp {} of node {}, incarnation {}. "
-          "Attach the cluster's current storage. To continue with this one, reset the voters",
-          missing->count, get_node(missing->writer), get_incarnation_number(missing->writer)));
-    }
+Status Stamper::verify_slots(const Stamps& required) {
+  return read_required_stamps([&] { return read_slots_of(required); }, required, cluster_id_)
+      .get_status();
+}
+
+Result<std::string> Stamper::read_slots_of(const Stamps& stamps) {
+  if (stamps.empty()) {
+    return std::string();
   }
+  const auto [first, last] =
+      std::ranges::minmax(stamps, {}, [](const Stamp& stamp) { return get_node(stamp.writer); });
+  return read_slots(get_node(first.writer), get_node(last.writer) - get_node(first.writer) + 1);
 }
 
-Result<Stamps> Stamper::exchange_stamps(Stamps stamps, std::vector<MemberId> fences) {
-  const Result<ControlReply> reply = run_request([&](auto callback) {
-    voters_.exchange_stamps(issuer_, {std::move(stamps), std::move(fences)}, std::move(callback));
-  });
+Result<std::string> Stamper::read_slots(NodeId first_node, std::size_t node_count) {
+  buffer_.resize(node_count * kStampSlotSize);
+  INTERLOCK_RETURN_IF_ERROR(run_transfer([&](Callback callback) {
+    return device_->read(first_node * kStampSlotSize, std::as_writable_bytes(std::span(buffer_)),
+                         std::move(callback));
+  }));
+  return buffer_;
+}
+
+Result<Stamps> Stamper::read_voter_stamps(std::vector<MemberId> fences) {
+  voters_.exchange_stamps(issuer_, {.fences = std::move(fences)}, make_result_callback(reply_));
+  const Result<ControlReply> reply = wait_for_reply();
   INTERLOCK_RETURN_IF_ERROR(reply.get_status());
   return decode<Stamps>(reply->bytes);
 }
 
-Status Stamper::refuse(std::string cause) {
+// Reverted voters may have forgotten a fence that the storage has.
+void Stamper::record_refusal(const Status& status) {
   const std::lock_guard lock(mutex_);
-  refusal_ = std::move(cause);
-  return {StatusCode::io_error, refusal_};
-}
-
-// The file is only a third witness, so the node runs without it.
-void Stamper::store_own_stamp(RecordPosition position, bool is_durable) {
-  if (confirmed_stamp_.writer != MemberId::none) {
-    static_cast<void>(own_file_.store_stamps(
-        {{confirmed_stamp_.writer, confirmed_stamp_.count, position}}, is_durable));
+  if (refusal_) {
+    return;
+  }
+  if (status.get_code() == kStaleCode) {
+    refusal_ = {.outcome = ControlOutcome::wrong_disk, .bytes = status.get_message()};
+  } else if (status.get_code() == StatusCode::fenced && get_incarnation_number(issuer_) != 0) {
+    refusal_ = {.outcome = ControlOutcome::fenced};
   }
 }
 
+// The file is only a third witness, so the node runs without it.
+void Stamper::store_own_stamp(bool is_durable) {
+  std::unique_lock lock(mutex_);
+  own_file_position_ = membership_.position;
+  lock.unlock();
+  if (confirmed_stamp_.writer != MemberId::none) {
+    static_cast<void>(own_file_.store_stamps(
+        {{confirmed_stamp_.writer, confirmed_stamp_.count, own_file_position_}}, is_durable));
+  }
+}
+
+// Grants go on while the storage is stalled, so the node's file must get their epochs meanwhile.
 template <typename Value>
 std::optional<Value> Stamper::wait_for_result(std::optional<Value>& result) {
   std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [&] { return is_stopping_ || result; });
+  while (!is_stopping_ && !result) {
+    if (membership_.position == own_file_position_) {
+      state_changed_.wait(lock);
+    } else {
+      lock.unlock();
+      store_own_stamp(/*is_durable=*/false);
+      lock.lock();
+    }
+  }
   return is_stopping_ ? std::nullopt : std::exchange(result, std::nullopt);
 }
 
@@ -376,9 +438,7 @@ Status Stamper::run_transfer(const std::function<Status(Callback)>& start) {
   return wait_for_result(transfer_status_).value_or(make_stopped_status());
 }
 
-Result<ControlReply> Stamper::run_request(
-    const std::function<void(shared_storage::Arbiter::ReplyCallback)>& start) {
-  start(make_result_callback(reply_));
+Result<ControlReply> Stamper::wait_for_reply() {
   std::optional<ControlReply> reply = wait_for_result(reply_);
   if (!reply || reply->outcome == ControlOutcome::fenced) {
     return make_stopped_status();

@@ -18,9 +18,11 @@ namespace interlock::backends {
 // side that lacks what the other has is a copy, and the node refuses it.
 //
 // Invariants:
-//   1. A flush is confirmed only after a later stamp is durable on the storage and on the voters.
+//   1. A flush is confirmed only after a later stamp is durable on the storage and on the voters,
+//      and the storage has each stamp that the voters then had.
 //   2. A member stamps each new record, and overwrites no stamp that it has not just verified.
-//   3. A node proposes no change of the record before it has compared both sides.
+//   3. A node changes nothing on the voters, and renews no lease, before it has run
+//      verify_freshness() since its start and since the latest restart of two voters.
 //   4. An incarnation is admitted to the storage once each older one is fenced or has a stamp
 //      there, and one of the latter, if any, has stamped its join. So all use one copy.
 //
@@ -39,13 +41,17 @@ class Stamper {
   // Runs `callback` once both sides have been compared, or an attempt has failed. It replaces a
   // callback that still waits.
   void request_comparison(Callback callback);
+  // Requests a comparison, for which nothing waits.
+  void schedule_comparison();
+  // Whether the condition of invariant 3 holds.
+  bool has_compared() const { return compared_restart_count_ == voters_.get_restart_count(); }
   // `self` is MemberId::none before the join.
   void observe_record(MemberId self, std::uint64_t revision, const MembershipRecord& record);
   void observe_fence(MemberId target);
 
   bool is_admitted() const { return is_admitted_; }
-  // Returns why the node must stop, or "".
-  std::string get_refusal() const;
+  // Returns the reply that every control request must get, once the node has to stop.
+  std::optional<ControlReply> get_refusal() const;
   // Returns what the admission waits for, or "".
   std::string describe_wait() const;
 
@@ -70,6 +76,7 @@ class Stamper {
     std::vector<MemberId> older_members;  // Without those of 0.4.0, which write no stamps.
     std::vector<MemberId> older_departures;
     bool is_member = false;
+    std::shared_ptr<const std::string> settings_slot;
   };
 
   void run_steps();
@@ -77,25 +84,27 @@ class Stamper {
   // Each of these returns `timeout` if it only has to be repeated.
   Status run_comparison();
   Status run_stamp();
-  Status compare_before_join();
-  Result<arbiter::RecordPosition> read_record_position();
+  Status compare_sides();
+  Result<bool> is_fenced_by_voters(MemberId member);
   Status verify_before_stamp(const Membership& membership);
   Status verify_admission(const Membership& membership);
   Status write_stamp(const Membership& membership);
   Result<arbiter::Stamps> verify_storage(std::vector<MemberId> fences);
-  Result<arbiter::Stamps> read_stamps(NodeId first_node, std::size_t node_count,
-                                      const arbiter::Stamps& required);
-  Result<arbiter::Stamps> exchange_stamps(arbiter::Stamps stamps, std::vector<MemberId> fences);
+  Status publish_stamp(const arbiter::Stamp& stamp);
+  Status verify_slots(const arbiter::Stamps& required);
+  // Reads the range of slots that includes those of `stamps`.
+  Result<std::string> read_slots_of(const arbiter::Stamps& stamps);
+  Result<std::string> read_slots(NodeId first_node, std::size_t node_count);
+  Result<arbiter::Stamps> read_voter_stamps(std::vector<MemberId> fences);
 
-  Status refuse(std::string cause);
+  void record_refusal(const Status& status);
   template <typename Predicate>
   void complete_flushes(Predicate is_selected, const Status& status);
-  void store_own_stamp(arbiter::RecordPosition position, bool is_durable);
+  void store_own_stamp(bool is_durable);
 
   // Each calls `start` with a callback, and waits for that or for stop_thread().
   Status run_transfer(const std::function<Status(Callback)>& start);
-  Result<ControlReply> run_request(
-      const std::function<void(shared_storage::Arbiter::ReplyCallback)>& start);
+  Result<ControlReply> wait_for_reply();
   template <typename Value>
   std::function<void(Value)> make_result_callback(std::optional<Value>& result);
   template <typename Value>
@@ -114,22 +123,25 @@ class Stamper {
   std::unique_ptr<shared_storage::DataDevice> device_;
   std::uint64_t written_count_ = 0;
   arbiter::Stamp confirmed_stamp_;  // The newest that both sides have.
-  bool has_compared_ = false;
+  arbiter::Stamps other_stamps_;    // The other nodes' newest that the voters have returned.
+  arbiter::RecordPosition own_file_position_;
 
   std::recursive_mutex completion_mutex_;  // Held during a flush's callback. It precedes mutex_.
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   Callback comparison_callback_;
+  bool is_comparison_due_ = false;
   Membership membership_;
   std::vector<MemberId> fences_;  // Those that this node has completed.
   std::list<Flush> flushes_;
   std::uint64_t last_flush_number_ = 0;
   std::optional<Status> transfer_status_;
   std::optional<ControlReply> reply_;
-  std::string refusal_;
+  std::optional<ControlReply> refusal_;
   std::string wait_cause_;
   bool is_stopping_ = false;
   std::atomic<bool> is_admitted_ = false;
+  std::atomic<std::uint64_t> compared_restart_count_ = UINT64_MAX;
   std::thread thread_;
 };
 

@@ -62,11 +62,10 @@ bool RunGate::confirm_run(std::uint64_t run_id) {
 
 AwaitedScope RunGate::get_awaited_scope() const {
   const std::lock_guard lock(mutex_);
-  if (continuity_.vouched_run_id == request_.identity.position.run_id) {
-    return AwaitedScope::no_node;
-  }
-  return continuity_.is_on_original ? AwaitedScope::recorded_members
-                                    : AwaitedScope::configured_nodes;
+  // Any node may have joined during a gap in the contact, so the last record bounds nothing.
+  return continuity_.vouched_run_id == request_.identity.position.run_id
+             ? AwaitedScope::no_node
+             : AwaitedScope::configured_nodes;
 }
 
 Continuity RunGate::get_continuity() const {

@@ -14,7 +14,7 @@
 namespace interlock::disk {
 
 // The nodes that may have used a newer image than a run serves, unknown to this node.
-enum class AwaitedScope : std::uint8_t { no_node, recorded_members, configured_nodes };
+enum class AwaitedScope : std::uint8_t { no_node, configured_nodes };
 
 // What a process knows from its own presence in the cluster. No file stores it, and a leave ends
 // it.

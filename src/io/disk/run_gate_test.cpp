@@ -65,7 +65,7 @@ TEST_F(RunGateScopeTest, RefusalsWithoutGapExtendTheContact) {
 TEST_F(RunGateScopeTest, RefusalAfterGapDoesNotRestoreTheContact) {
   gate_.record_contact(get_time(1000));
   EXPECT_EQ(reach_run(1001, 1), AwaitedScope::no_node);
-  EXPECT_EQ(reach_run(1002, 2), AwaitedScope::recorded_members);
+  EXPECT_EQ(reach_run(1002, 2), AwaitedScope::configured_nodes);
 }
 
 TEST_F(RunGateScopeTest, RelocatedRunEndsTheContinuityAlsoOnTheOriginal) {

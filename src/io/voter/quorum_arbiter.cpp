@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -44,6 +45,8 @@ class LinkedArbiter final : public QuorumArbiter {
                        ReplyCallback callback) override {
     add_submission({{.issuer = issuer}, std::move(callback), std::move(exchange)});
   }
+
+  std::uint64_t get_restart_count() const override { return restart_count_; }
 
   std::string describe_delay() const override {
     const std::lock_guard lock(mutex_);
@@ -102,6 +105,7 @@ class LinkedArbiter final : public QuorumArbiter {
       links_.write_to_all(FrameType::message, encode(request));
     }
     update_delay_cause();
+    restart_count_ = client_.get_restart_count();
     for (ControlReply& reply : output.replies) {
       const Caller caller = std::move(callers_.extract(reply.id).mapped());
       reply.id = caller.request_id;
@@ -137,6 +141,7 @@ class LinkedArbiter final : public QuorumArbiter {
   arbiter::QuorumClient client_;
   std::map<std::uint64_t, Caller> callers_;  // By the ID that client_ sees.
   std::uint64_t last_caller_id_ = 0;
+  std::atomic<std::uint64_t> restart_count_ = 0;
   mutable std::mutex mutex_;  // For the next three. Only the thread writes delay_cause_.
   std::vector<Submission> submissions_;
   bool is_stopping_ = false;

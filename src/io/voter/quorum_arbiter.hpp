@@ -14,6 +14,8 @@ class QuorumArbiter : public shared_storage::Arbiter {
   // As QuorumClient::exchange_stamps(). `callback` runs once, unless the destructor comes first.
   virtual void exchange_stamps(MemberId issuer, arbiter::StampExchange exchange,
                                ReplyCallback callback) = 0;
+  // As QuorumClient::get_restart_count(). It includes the quorum of each callback that has begun.
+  virtual std::uint64_t get_restart_count() const = 0;
 };
 
 // The result has one thread, which runs the callbacks, and one connection to each voter. A request

@@ -258,6 +258,27 @@ Result<BackupSurvey> survey_before_backup(const ClusterConfig& config) {
   return survey;
 }
 
+Result<BackupSurvey> survey_before_migration(const ClusterConfig& config, NodeMask excluded_nodes) {
+  const auto answers =
+      request_node_reports(config, config.nodes, kNodeTimeout, /*includes_settings=*/true);
+  INTERLOCK_RETURN_IF_ERROR(answers.get_status());
+  BackupSurvey survey;
+  for (std::size_t index = 0; index < config.nodes.size(); ++index) {
+    const NodeConfig& node = config.nodes[index];
+    const auto report = admin::decode_answer<admin::NodeReport>((*answers)[index]);
+    survey.positions.push_back(
+        select_node_position(report, load_stored_position(config, node.pid_file)));
+    // A node that has started with the configuration of the voters reads no state file.
+    const bool has_answered =
+        !report.version.empty() && std::ranges::any_of(report.settings, [](const Setting& setting) {
+          return setting.key == "disk.address";
+        });
+    survey.awaited_nodes |= has_answered || admin::is_local_node(node) ? 0 : get_node_bit(node.id);
+  }
+  survey.awaited_nodes &= ~excluded_nodes;
+  return survey;
+}
+
 Status verify_unlisted_members(const ClusterConfig& config, const MembershipRecord& record,
                                bool has_highest_token) {
   std::vector<NodeConfig> nodes;

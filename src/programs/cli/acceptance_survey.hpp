@@ -53,6 +53,8 @@ struct BackupSurvey {
 };
 
 Result<BackupSurvey> survey_before_backup(const ClusterConfig& config);
+// For a stopped disk service. The state files of this host answer for its nodes.
+Result<BackupSurvey> survey_before_migration(const ClusterConfig& config, NodeMask excluded_nodes);
 
 // Fails if a member of `record` that `config` omits may be running. No node of `config` would ask
 // it which image it uses. With `has_highest_token`, it must also answer, and list a node of

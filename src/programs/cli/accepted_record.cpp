@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
 #include "membership/host_fence.hpp"
 #include "membership/lockspace_changes.hpp"
@@ -199,7 +200,7 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   record.excluded_nodes = newest.excluded_nodes;
   record.drained_nodes = newest.drained_nodes;
   record.node_histories = newest.node_histories;
-  carry_over_lockspaces(newest, record);
+  carry_over_settings(newest, record);
   validate_record(record);
   metadata.fences.assign(kMaxNodeCount, record.epoch);
   metadata.record = {metadata.record.revision + lost_update_count, encode_record(record)};
@@ -219,6 +220,13 @@ Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& meta
   return voter::found_voters(config,
                              {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
                              std::move(fences), timeout);
+}
+
+void write_storage_settings(const disk::ImageMetadata& metadata, rbd::AreaAccess& areas) {
+  areas.write_bytes(
+      shared_storage::Area::stamps, 0,
+      backends::encode_settings_slot(metadata.record.revision, decode_record(metadata.record.bytes),
+                                     metadata.cluster_id));
 }
 
 Result<VoterResetSurvey> survey_before_voter_reset(const ClusterConfig& config,

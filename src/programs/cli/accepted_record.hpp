@@ -3,6 +3,7 @@
 
 #include "cli/acceptance_survey.hpp"
 #include "disk/disk_image.hpp"
+#include "rbd/rbd_module.hpp"
 
 namespace interlock::cli {
 
@@ -10,9 +11,9 @@ namespace interlock::cli {
 // Skips and fences the epochs that any image of the cluster may have used up to the survey or
 // `highest_token`.
 //
-// Only the data and the recoveries that it needs come from the past. Leases, host fences and the
-// operator's settings come from the newest known record. Where that may be outdated, each
-// configured node is assumed to have a lease and an unfenced host.
+// Only the data and the recoveries that it needs come from the past. Leases, host fences, the
+// protocol version and the operator's settings come from the newest known record. Where that may be
+// outdated, each configured node is assumed to have a lease and an unfenced host.
 Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& survey,
                         std::optional<FencingToken> highest_token,
                         const disk::PreviousImage& previous, disk::ImageMetadata& metadata);
@@ -20,6 +21,9 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
 // Gives voters without a state the record and the fences of `metadata`.
 Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& metadata,
                     Duration timeout);
+
+// Stores the settings of the record of `metadata` in a new storage, before any node stamps it.
+void write_storage_settings(const disk::ImageMetadata& metadata, rbd::AreaAccess& areas);
 
 struct VoterResetSurvey {
   AcceptanceSurvey nodes;

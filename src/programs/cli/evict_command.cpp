@@ -1,7 +1,12 @@
 // `interlock evict`: removes a node from the membership record, and fences it.
 #include <fmt/core.h>
 
+#include <thread>
+
+#include "backends/operator_storage.hpp"
+#include "base/status_macros.hpp"
 #include "cli/operator_support.hpp"
+#include "membership/host_fence.hpp"
 #include "membership/record_changes.hpp"
 
 namespace interlock::cli {
@@ -26,18 +31,39 @@ std::string format_eviction(const Json& report) {
   return report["is_evicted"] == true ? text + "It may rejoin as a new incarnation.\n" : text;
 }
 
-// Whoever evicted an incarnation may have stopped before its fence. A departure stays in `record`
-// at least until then, and a repeated fence changes nothing.
-Status fence_departures(RecordClient& disk, const MembershipRecord& record, NodeId node) {
-  for (const Departure& departure : record.departures) {
-    if (get_node(departure.member) != node) {
-      continue;
+// The members remove a departure only after its fence. On a SAN, the record shows the agent's end.
+Status wait_for_storage_fence(const ClusterConfig& config, RecordClient& voters, MemberId member,
+                              Duration timeout) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
+  Status status = backends::OperatorStorage(config, timeout).fence_writer(member);
+  while (!status.is_ok()) {
+    const Result<StoredRecord> stored = voters.read_record();
+    INTERLOCK_RETURN_IF_ERROR(stored.get_status());
+    if (!stored->record.make_view().has_departure(member) ||
+        (config.disk.backend == DiskBackend::san && !awaits_host_fence(stored->record, member))) {
+      return {};
     }
-    if (Status status = disk.fence_member(departure.member); !status.is_ok()) {
-      return status;
+    if (stored->record.members.empty() || std::chrono::steady_clock::now() >= deadline) {
+      break;
     }
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  return {};
+  return status;
+}
+
+// Whoever evicted an incarnation may have stopped before its fence. A departure stays in `record`
+// at least until then, and a repeated fence changes nothing. It covers earlier incarnations too.
+Status fence_departures(const ClusterConfig& config, RecordClient& disk,
+                        const MembershipRecord& record, NodeId node, Duration timeout) {
+  MemberId member = MemberId::none;
+  for (const Departure& departure : record.departures) {
+    member = get_node(departure.member) == node ? std::max(member, departure.member) : member;
+  }
+  if (member == MemberId::none) {
+    return {};
+  }
+  INTERLOCK_RETURN_IF_ERROR(disk.fence_member(member));
+  return config.has_voters() ? wait_for_storage_fence(config, disk, member, timeout) : Status();
 }
 
 int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
@@ -61,7 +87,8 @@ int run_eviction(const EvictOptions& options, const ClusterConfig& config) {
     return report_status(record.get_status());
   }
   const bool is_evicted = member != MemberId::none;
-  if (const Status status = fence_departures(disk, *record, node); !status.is_ok()) {
+  if (const Status status = fence_departures(config, disk, *record, node, options.get_timeout());
+      !status.is_ok()) {
     return report_status(
         {status.get_code(), fmt::format("node {} is evicted, but its fence is unconfirmed: {}. The "
                                         "members fence it before they release its locks",

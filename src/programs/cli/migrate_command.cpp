@@ -5,6 +5,7 @@
 // command may be killed at any step, and repeated.
 #include <fmt/core.h>
 
+#include "admin/client/formatting.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
@@ -22,6 +23,7 @@ constexpr Duration kMigrationVoterTimeout = std::chrono::seconds(10);
 struct MigrationOptions {
   std::filesystem::path config_file;
   std::filesystem::path source_config_file;
+  bool confirms_image = false;
 };
 
 Status verify_migration_configs(const ClusterConfig& source, const ClusterConfig& target) {
@@ -62,6 +64,33 @@ Result<std::unique_ptr<disk::DiskImage>> open_source_image(const ClusterConfig& 
   return image;
 }
 
+// No node compares its position with the RBD image, so this is the last chance to refuse an image
+// that was reverted together with disk.state. The rule is that of `interlock backup`.
+Status verify_image_is_current(const ClusterConfig& source, const disk::DiskImage& image,
+                               bool confirms_image) {
+  const Result<BackupSurvey> survey = survey_before_migration(
+      source, decode_record(image.get_metadata().record.bytes).excluded_nodes);
+  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  for (std::size_t index = 0; index < source.nodes.size(); ++index) {
+    if (!image.contains_position(survey->positions[index])) {
+      return disk::make_image_error(
+          StatusCode::io_error, source.disk.image_file,
+          fmt::format(
+              "it lacks changes that node {} has seen, so it is an older copy. Put the "
+              "current image back, or run `interlock accept-image` to continue without them",
+              source.nodes[index].id));
+    }
+  }
+  if (survey->awaited_nodes == 0 || confirms_image) {
+    return {};
+  }
+  return {StatusCode::io_error,
+          fmt::format("cannot tell whether the image is current: {} did not answer. Start every "
+                      "node that is not kept out with the file of --from, which needs no disk for "
+                      "this. Or make sure that this image is the newest, and add --confirm-image",
+                      admin::format_nodes(survey->awaited_nodes))};
+}
+
 // Throws std::runtime_error if Ceph does not tell.
 bool is_rbd_image_usable(rbd::Module& module, const ClusterConfig& config) try {
   return module.open_store(config) != nullptr;
@@ -96,7 +125,8 @@ void copy_areas(disk::DiskImage& image, rbd::AreaAccess& areas) {
   }
 }
 
-Status migrate_image(const ClusterConfig& source, const ClusterConfig& target) try {
+Status migrate_image(const ClusterConfig& source, const ClusterConfig& target,
+                     bool confirms_image) try {
   INTERLOCK_RETURN_IF_ERROR(verify_migration_configs(source, target));
   rbd::Module& module = rbd::load_module();
   const Result<std::unique_ptr<disk::DiskImage>> opening = open_source_image(source);
@@ -109,10 +139,14 @@ Status migrate_image(const ClusterConfig& source, const ClusterConfig& target) t
                         fmt::format("disk.rbd_image = {} exists, and is never overwritten",
                                     escape_bytes(target.disk.rbd_image)));
   }
+  if (!image.get_metadata().is_migrated) {
+    INTERLOCK_RETURN_IF_ERROR(verify_image_is_current(source, image, confirms_image));
+  }
   // From here on `interlock format` refuses these voters, and so creates no empty RBD image.
   INTERLOCK_RETURN_IF_ERROR(found_voters(target, image.get_metadata(), kMigrationVoterTimeout));
   module.create_image(target, [&image](rbd::AreaAccess& areas) {
     copy_areas(image, areas);
+    write_storage_settings(image.get_metadata(), areas);
     disk::ImageMetadata metadata = image.get_metadata();
     metadata.is_migrated = true;
     require_image_access(image.store_metadata(std::move(metadata)));
@@ -127,7 +161,7 @@ Status run_migration(const MigrationOptions& options) {
   INTERLOCK_RETURN_IF_ERROR(source.get_status());
   const Result<ClusterConfig> target = load_config(options.config_file);
   INTERLOCK_RETURN_IF_ERROR(target.get_status());
-  INTERLOCK_RETURN_IF_ERROR(migrate_image(*source, *target));
+  INTERLOCK_RETURN_IF_ERROR(migrate_image(*source, *target, options.confirms_image));
   fmt::print("Cluster {} now uses the voters and Ceph. Start the nodes with {}.\n",
              target->cluster_id, escape_bytes(options.config_file.native()));
   return {};
@@ -139,6 +173,8 @@ CommandRunner define_migrate_command(CLI::App& command) {
   command.add_option("--from", options->source_config_file, "The disk service's configuration")
       ->type_name("FILE")
       ->required();
+  command.add_flag("--confirm-image", options->confirms_image,
+                   "State that the image is the newest, although a node does not answer");
   return [options] { return report_status(run_migration(*options)); };
 }
 

@@ -2,15 +2,20 @@
 #include <fmt/core.h>
 #include <sys/signalfd.h>
 
+#include "backends/operator_storage.hpp"
+#include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
 #include "cli/accepted_record.hpp"
 #include "cli/operator_support.hpp"
+#include "membership/lockspace_changes.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/file_descriptor.hpp"
 #include "posix/scheduling_group.hpp"
 #include "posix/signals.hpp"
 #include "posix/system_call.hpp"
+#include "protocol/fencing_clock.hpp"
 #include "runtime/log_sink.hpp"
+#include "voter/stamp_table.hpp"
 #include "voter/voter_service.hpp"
 #include "voter/voter_status.hpp"
 
@@ -84,17 +89,96 @@ CommandRunner define_confirm_voters_command(CLI::App& command) {
   });
 }
 
+// Gives `survey` the settings and the epochs of the storage. Returns the lockspaces whose user
+// lists are lost, or nothing if neither a node nor the storage has the settings.
+std::optional<std::vector<std::string>> add_storage_evidence(const ClusterConfig& config,
+                                                             std::string_view stamp_area,
+                                                             VoterResetSurvey& survey) {
+  const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
+      voter::decode_stamp_table(stamp_area, shared_storage::kStampSlotSize, config.cluster_id));
+  survey.highest_token = std::max(
+      survey.highest_token, FencingToken{stamped_position.epoch} << FencingClock::kCounterBitCount);
+  admin::StoredRecord& newest = survey.nodes.newest_record;
+  const auto settings = backends::find_newest_settings(stamp_area, config.cluster_id);
+  std::vector<std::string> closed_names;
+  if (!settings) {
+    return newest.revision != 0 ? std::optional(closed_names) : std::nullopt;
+  }
+  MembershipRecord stored{.protocol_version = settings->protocol_version,
+                          .lockspaces = {settings->lockspaces}};
+  if (arbiter::RecordPosition{newest.record.epoch, newest.revision} >= settings->position) {
+    if (settings->position < stamped_position) {  // Nodes of 0.5.0 have written since.
+      return closed_names;
+    }
+    carry_over_settings(newest.record, stored);
+  } else {
+    for (LockspaceId id = 0; id < settings->lockspaces.get_lockspace_count(); ++id) {
+      if ((settings->closed_lockspaces & get_lockspace_bit(id)) != 0) {
+        closed_names.push_back(settings->lockspaces.get_definition(id).name);
+      }
+    }
+  }
+  if (newest.revision == 0) {
+    newest = {1, {.cluster_id = config.cluster_id, .timing = config.timing}};
+  }
+  newest.record.protocol_version = stored.protocol_version;
+  newest.record.lockspaces = stored.lockspaces;
+  return closed_names;
+}
+
+Status fence_configured_nodes(const ClusterConfig& config, const disk::ImageMetadata& metadata,
+                              backends::OperatorStorage& storage) {
+  for (const NodeConfig& node : config.nodes) {
+    INTERLOCK_RETURN_IF_ERROR(
+        storage.fence_writer(make_member_id(node.id, metadata.fences[node.id])));
+  }
+  return {};
+}
+
+std::string format_voter_reset(const Json& report) {
+  std::string text =
+      report["is_storage_fenced"] == true
+          ? "The voters have a new membership record, in which every node is fenced.\n"
+          : "The voters have a new membership record, and give no earlier incarnation a lease. The "
+            "first node that joins fences them on the storage.\n";
+  if (report["closed_lockspaces"].is_null()) {
+    text +=
+        "Neither a node nor the storage has a protocol version or lockspaces, since only nodes of "
+        "0.5.0 or earlier have used it. The first node that joins selects the version.\n";
+  } else if (!report["closed_lockspaces"].empty()) {
+    text += fmt::format(
+        "The storage had no room for the user lists of these lockspaces, which admit no user until "
+        "`interlock lockspace set --users`: {}\n",
+        admin::format_field(report, "closed_lockspaces"));
+  }
+  return text;
+}
+
 // As an accepted image does, the new record skips every epoch that the lost one may have used.
 Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
                     std::optional<FencingToken> highest_token) {
   INTERLOCK_RETURN_IF_ERROR(require_voters(config));
-  const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
+  Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  backends::OperatorStorage storage(config, options.get_timeout());
+  const Result<std::string> stamp_area = storage.read_stamp_area();
+  if (!stamp_area.is_ok() && survey->nodes.newest_record.revision == 0) {
+    return {StatusCode::io_error,
+            fmt::format("no running node has the protocol version and the lockspaces, and this "
+                        "command {}. Run it on a node's host",
+                        stamp_area.get_status().get_message())};
+  }
+  const auto closed_names =
+      add_storage_evidence(config, stamp_area.is_ok() ? *stamp_area : "", *survey);
   disk::ImageMetadata metadata;
   INTERLOCK_RETURN_IF_ERROR(reset_voter_states(config, *survey, metadata, options.get_timeout()));
-  print_report(options, {{"revision", metadata.record.revision}}, [](const Json& /*report*/) {
-    return std::string("The voters have a new membership record, in which every node is fenced.\n");
-  });
+  const bool is_fenced =
+      stamp_area.is_ok() && fence_configured_nodes(config, metadata, storage).is_ok();
+  print_report(options,
+               {{"revision", metadata.record.revision},
+                {"is_storage_fenced", is_fenced},
+                {"closed_lockspaces", closed_names ? Json(*closed_names) : Json()}},
+               format_voter_reset);
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "backends/backends.hpp"
+#include "backends/freshness.hpp"
 #include "base/status_macros.hpp"
 #include "config/resolver.hpp"
 #include "membership/event_text.hpp"
@@ -15,6 +16,7 @@ namespace interlock::admin {
 namespace {
 
 constexpr int kMaxSwapCount = 100;
+constexpr int kMaxHeartbeatReadCount = 13;
 
 // DiskControlClient abandons a connection that is silent for half the suspicion timeout. Each
 // address of the disk's host gets an equal share of `timeout` instead, if that is longer.
@@ -38,7 +40,7 @@ ClusterConfig extend_silence_timeout(ClusterConfig config, Duration timeout) {
 }  // namespace
 
 RecordClient::RecordClient(const ClusterConfig& config, Duration timeout)
-    : has_voters_(config.has_voters()),
+    : config_(config),
       arbiter_name_(config.has_voters() ? "the voters"
                                         : "the disk at " + format_address(config.disk.address)),
       timeout_(timeout),
@@ -78,6 +80,7 @@ Result<MembershipRecord> RecordClient::update_record(
           "their version",
           format_node_list(nodes), stored->record.protocol_version));
     }
+    INTERLOCK_RETURN_IF_ERROR(verify_voters(stored->record));
     if (!change(stored->record)) {
       updated_revision_ = stored->revision;
       return stored->record;
@@ -113,6 +116,7 @@ Status RecordClient::evict_stopped_incompatible_members(
   if (!second.is_ok() || *second != *first) {
     return second.get_status();
   }
+  INTERLOCK_RETURN_IF_ERROR(verify_voters(record));
   const WallTime time = std::chrono::system_clock::now();
   visit_nodes(nodes, [&](NodeId node) { evict_node(record, node, time); });
   return run_request({.operation = ControlOperation::swap_record,
@@ -123,6 +127,47 @@ Status RecordClient::evict_stopped_incompatible_members(
 
 Status RecordClient::fence_member(MemberId member) {
   return run_request({.operation = ControlOperation::fence, .target = member}).get_status();
+}
+
+// A member's first heartbeat on restarted voters precedes its comparison, and does not count.
+Result<bool> RecordClient::has_renewing_member(const MembershipRecord& record) {
+  const Duration interval = record.timing.renewal_interval;
+  std::vector<std::string> previous(kMaxNodeCount);
+  for (int read_count = 0; read_count < kMaxHeartbeatReadCount && !record.members.empty();
+       ++read_count) {
+    std::this_thread::sleep_for(read_count == 0 ? Duration() : interval / 4);
+    Result<std::vector<std::string>> current = read_heartbeats();
+    INTERLOCK_RETURN_IF_ERROR(current.get_status());
+    for (const MemberEntry& member : record.members) {
+      const NodeId node = get_node(member.id);
+      if (!previous.at(node).empty() && previous.at(node) != current->at(node)) {
+        return true;
+      }
+    }
+    previous = *std::move(current);
+  }
+  return false;
+}
+
+// A member renews its lease only on voters that it has compared with the storage. So a command
+// beside one needs no access to the storage.
+Status RecordClient::verify_voters(const MembershipRecord& record) {
+  if (!config_.has_voters() || has_verified_voters_) {
+    return {};
+  }
+  const Result<bool> has_voucher = has_renewing_member(record);
+  INTERLOCK_RETURN_IF_ERROR(has_voucher.get_status());
+  const Status status = *has_voucher ? Status() : backends::verify_freshness(config_, timeout_);
+  has_verified_voters_ = status.is_ok();
+  if (status.is_ok()) {
+    return {};
+  }
+  return {StatusCode::io_error,
+          status.get_code() == backends::kStaleCode
+              ? "nothing was changed: " + status.get_message()
+              : fmt::format("nothing was changed, since no running member vouches for the voters, "
+                            "and this command {}. Start a node, or run it on a node's host",
+                            status.get_message())};
 }
 
 Result<ControlReply> RecordClient::run_request(ControlRequest request) {
@@ -144,9 +189,9 @@ Result<ControlReply> RecordClient::run_request(ControlRequest request) {
         fmt::format("timed out after {} ms", timeout_ / std::chrono::milliseconds(1)));
   }
   if (newest_reply_.outcome > ControlOutcome::mismatch) {
-    return Status(
-        StatusCode::io_error,
-        (has_voters_ ? "cannot use the voters: " : "cannot use the disk: ") + newest_reply_.bytes);
+    return Status(StatusCode::io_error,
+                  (config_.has_voters() ? "cannot use the voters: " : "cannot use the disk: ") +
+                      newest_reply_.bytes);
   }
   return newest_reply_;
 }

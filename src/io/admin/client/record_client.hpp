@@ -28,9 +28,12 @@ class RecordClient {
   // Of the latest run of the disk service that this client has reached, or 0.
   std::uint64_t get_run_id() const { return positions_->get_connected_run_id(); }
   // Applies `change` to the newest record, again after each lost race, and stores the result if
-  // `change` returns true. Returns the final record.
+  // `change` returns true. Returns the final record. Changes no voters that may be reverted.
   Result<MembershipRecord> update_record(const std::function<bool(MembershipRecord&)>& change);
+  // With voters, the storage has a fence of its own.
   Status fence_member(MemberId member);
+  // Whether some member renews its lease, which shows within three renewal intervals of `record`.
+  Result<bool> has_renewing_member(const MembershipRecord& record);
   // Evicts the members whose protocol version is incompatible, as a join would, unless one writes
   // a heartbeat within the suspicion timeout, or `has_running_member` returns true.
   Status evict_stopped_incompatible_members(
@@ -41,9 +44,11 @@ class RecordClient {
  private:
   // The outcome of a returned reply is ok or mismatch.
   Result<ControlReply> run_request(ControlRequest request);
+  Status verify_voters(const MembershipRecord& record);
   Status make_error(std::string_view cause) const;
 
-  const bool has_voters_;
+  const ClusterConfig config_;
+  bool has_verified_voters_ = false;
   const std::string arbiter_name_;
   const Duration timeout_;
   std::uint64_t last_request_id_ = 0;
