@@ -182,6 +182,11 @@ def test_members_outlast_a_restart_of_the_service_while_a_node_is_down(start_clu
         time.sleep(SUSPICION_TIMEOUT + 0.5)
     stop_processes(cluster.disk)
     cluster.start_disk()
+    if is_outage_silent:  # Node 2 may have joined meanwhile, and written to a newer image.
+        wait_until(lambda: all("while this node had no contact" in cluster.read_log(f"node-{index}")
+                               for index in (0, 1)), "both members await node 2")
+        assert holder.run_command("LEASE") == 0
+        run_operator(cluster, "evict", 2, "--keep-out")
     cluster.wait_for_members([0, 1])
     assert holder.run_command("DISK.WRITE", 0, "sold", "seat") == "OK"
 

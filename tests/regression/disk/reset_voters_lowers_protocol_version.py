@@ -5,7 +5,7 @@ A cluster starts with `initial_protocol_version = 7`, and is finalized. A transa
 with a range lock. The voters lose their state files, and the operator follows "Recover from the
 loss of two state files". Nodes that have ended are restarted once.
 
-Expected: both nodes run, the active version is 8, and the prepared range is in force.
+Expected: both nodes run, the version stays finalized, and the prepared range is in force.
 
 --old-node: the configuration has no such key. Instead, the reset follows a full stop, and node 1
 has the previous release by mistake when it starts first. It then gets the current one.
@@ -43,6 +43,7 @@ def reproduce_bug():
         if "--old-node" not in sys.argv:
             cluster.set_initial_protocol_version(7)
         cluster.start().finalize_upgrade()
+        finalized_version = get_report(cluster, "upgrade", "status")["target_version"]
         prepare_orphan(connect_client(cluster, 0), "sale-1", "seat/1", "INTRANGE", 3, 7)
         if IS_CONTROL:
             cluster.kill_voters(*VOTER_IDS)
@@ -64,7 +65,7 @@ def reproduce_bug():
         print(cluster.read_log("node-0").splitlines()[-1])
         reply = statuses == [None, None] and connect_client(cluster, 0).execute(
             "LOCK", "seat/1", "EX", "NOWAIT")
-        outcome = (version != 8 or not str(reply).startswith("CONFLICT"),
+        outcome = (version != finalized_version or not str(reply).startswith("CONFLICT"),
                    f"active version: {version}; exit statuses: {first_statuses}, and after a "
                    f"restart {statuses}; try-lock: {reply}")
     assert outcome is not None, "the setup has failed"
