@@ -1,4 +1,6 @@
 // The C API's pages and commit numbers.
+#include <algorithm>
+
 #include "c_api/conversions.hpp"
 
 using namespace interlock;
@@ -35,7 +37,14 @@ GrantData* convert_grant_data(interlock_grant_data* data) {
     throw std::invalid_argument("grant_data->size is below sizeof(interlock_grant_data)");
   }
   const std::span<std::byte> buffer = make_buffer(data->page_buffer, data->page_buffer_size);
-  return new (reinterpret_cast<std::byte*>(data) + kGrantDataOffset) GrantData{buffer};
+  // Only a grant changes the outputs. They may be uninitialized, so they are copied as bytes.
+  constexpr std::size_t kOutputSize = sizeof(interlock_grant_data) - kValueOffset;
+  auto* const bytes = reinterpret_cast<std::byte*>(data);
+  std::array<std::byte, kOutputSize> outputs{};
+  std::copy_n(bytes + kValueOffset, kOutputSize, outputs.begin());
+  auto* const grant_data = new (bytes + kGrantDataOffset) GrantData{buffer};
+  std::ranges::copy(outputs, bytes + kValueOffset);
+  return grant_data;
 }
 
 const ReleaseData* convert_release_data(const interlock_release_data* data, ReleaseData& storage) {

@@ -1,7 +1,10 @@
 #include "client/attach.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/un.h>
+
+#include <bit>
 
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
@@ -40,6 +43,16 @@ Status verify_layout_version(const NodePage& page) {
       fmt::format("the node serves the layouts {} to {}, and this library has {}; upgrade the {}",
                   page.layout_version, max_version, kLayoutVersion,
                   max_version < kLayoutVersion ? "node first" : "library")};
+}
+
+// See CommitNumberIssuer. A node in another PID namespace has no ID here, but a socket file.
+std::uint64_t get_node_process_key(int socket, const std::filesystem::path& socket_path) {
+  if (const pid_t process_id = posix::get_peer_process_id(socket); process_id != 0) {
+    return process_id == ::getpid() ? 0 : process_id;
+  }
+  struct stat status {};
+  ::stat(socket_path.c_str(), &status);
+  return ~(status.st_ino ^ std::rotl<std::uint64_t>(status.st_dev, 32));
 }
 
 Status parse_attach_refusal(std::string_view reply) {
@@ -85,7 +98,7 @@ Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socke
   if (!posix::wait_for_events(socket.get(), POLLIN, deadline - posix::read_boot_clock())) {
     throw std::system_error(EAGAIN, std::generic_category(), "poll");
   }
-  return receive_attach_reply(std::move(socket), boot_time);
+  return receive_attach_reply(std::move(socket), boot_time, socket_path);
 } catch (const std::system_error& error) {
   return Status(
       error.code().value() == EAGAIN ? StatusCode::timeout : StatusCode::io_error,
@@ -93,7 +106,8 @@ Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socke
 }
 
 Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socket,
-                                                     posix::BootTime boot_time) {
+                                                     posix::BootTime boot_time,
+                                                     const std::filesystem::path& socket_path) {
   std::array<char, 512> buffer{};
   std::array<posix::FileDescriptor, 3> descriptors;
   auto& [page_file, segment_file, doorbell] = descriptors;
@@ -121,8 +135,9 @@ Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socke
   auto channel = std::make_shared<ClientChannel>(std::move(doorbell), std::move(segment_file));
   channel->header.layout_version = kLayoutVersion;
   const Duration clock_offset = max_boot_time - channel->header.node_boot_time;
-  std::shared_ptr<Client> client =
-      Client::create(std::move(page), std::move(channel), std::move(socket), clock_offset);
+  const std::uint64_t node_process_key = get_node_process_key(socket.get(), socket_path);
+  std::shared_ptr<Client> client = Client::create(
+      std::move(page), std::move(channel), std::move(socket), clock_offset, node_process_key);
   client->get_session();
   return client;
 }

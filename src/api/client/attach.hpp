@@ -13,6 +13,7 @@ Result<std::shared_ptr<Client>> attach_client(const std::filesystem::path& socke
 // The second half of that: reads the node's reply from `socket`. `boot_time` was measured before
 // the request. Throws std::system_error.
 Result<std::shared_ptr<Client>> receive_attach_reply(
-    posix::FileDescriptor socket, posix::BootTime boot_time = posix::measure_boot_time());
+    posix::FileDescriptor socket, posix::BootTime boot_time = posix::measure_boot_time(),
+    const std::filesystem::path& socket_path = {});
 
 }  // namespace interlock::detail

@@ -57,9 +57,11 @@ std::list<SessionLease>& get_thread_leases() {
 
 std::shared_ptr<Client> Client::create(std::shared_ptr<const posix::MemoryMapping> page,
                                        std::shared_ptr<ClientChannel> channel,
-                                       posix::FileDescriptor socket, Duration clock_offset) {
+                                       posix::FileDescriptor socket, Duration clock_offset,
+                                       std::uint64_t node_process_key) {
   // A forked child may have reused the numbers of the descriptors.
-  return {new Client(std::move(page), std::move(channel), std::move(socket), clock_offset),
+  return {new Client(std::move(page), std::move(channel), std::move(socket), clock_offset,
+                     node_process_key),
           [](const Client* client) {
             const posix::CancellationGuard cancellation_guard;
             delete (client->is_forked_child() ? nullptr : client);
@@ -68,13 +70,14 @@ std::shared_ptr<Client> Client::create(std::shared_ptr<const posix::MemoryMappin
 
 Client::Client(std::shared_ptr<const posix::MemoryMapping> page,
                std::shared_ptr<ClientChannel> channel, posix::FileDescriptor socket,
-               Duration clock_offset)
+               Duration clock_offset, std::uint64_t node_process_key)
     : page_mapping_(std::move(page)),
       channel_(std::move(channel)),
       socket_(std::move(socket)),
       page_(*reinterpret_cast<const NodePage*>(page_mapping_->get_bytes().data())),
       clock_offset_(clock_offset),
-      handles_(std::random_device()()) {}
+      handles_(std::random_device()()),
+      commit_numbers_(page_, header_, node_process_key) {}
 
 Status Client::make_stopped_error() const {
   if (is_forked_child()) {

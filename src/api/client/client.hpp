@@ -9,6 +9,7 @@
 #include "base/status_macros.hpp"
 #include "client/cancel_log.hpp"
 #include "client/client_session.hpp"
+#include "client/commit_number_issuer.hpp"
 #include "client/data_slot_pool.hpp"
 #include "client/disk_block_pool.hpp"
 #include "client/handle_table.hpp"
@@ -64,10 +65,12 @@ class Client : public std::enable_shared_from_this<Client> {
 
   // `socket` is open in an attached process. `clock_offset` is at least the amount by which the
   // node's clock is ahead of this process's, so its error can only shorten the lease.
+  // `node_process_key` is as in CommitNumberIssuer.
   static std::shared_ptr<Client> create(std::shared_ptr<const posix::MemoryMapping> page,
                                         std::shared_ptr<ClientChannel> channel,
                                         posix::FileDescriptor socket = {},
-                                        Duration clock_offset = {});
+                                        Duration clock_offset = {},
+                                        std::uint64_t node_process_key = 0);
 
   bool is_forked_child() const { return process_.is_forked_child(); }
   bool is_stopped() const {
@@ -142,6 +145,7 @@ class Client : public std::enable_shared_from_this<Client> {
   // The same for a SessionBlock or a QueueBlock, whose waiter the node wakes when it stops.
   std::uint32_t allocate_ring_block();
   DataSlotPool& get_data_slots() { return data_slots_; }
+  CommitNumberIssuer& get_commit_numbers() { return commit_numbers_; }
   DiskBlockPool& get_disk_blocks() { return disk_blocks_; }
 
   void ring_doorbell() const;
@@ -202,7 +206,7 @@ class Client : public std::enable_shared_from_this<Client> {
   static constexpr Duration kYieldInterval = std::chrono::microseconds(5);
 
   Client(std::shared_ptr<const posix::MemoryMapping> page, std::shared_ptr<ClientChannel> channel,
-         posix::FileDescriptor socket, Duration clock_offset);
+         posix::FileDescriptor socket, Duration clock_offset, std::uint64_t node_process_key);
   ThreadSession& get_thread_session();
   ThreadSession& open_session();
   void stop_locally(NodeState state) const;
@@ -227,6 +231,7 @@ class Client : public std::enable_shared_from_this<Client> {
   ReusableList<std::uint32_t> queue_blocks_;
   DiskBlockPool disk_blocks_;
   DataSlotPool data_slots_{*this};
+  CommitNumberIssuer commit_numbers_;
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
   std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
   std::atomic<int> socket_watcher_count_ = 0;

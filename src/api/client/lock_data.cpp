@@ -3,7 +3,6 @@
 #include "client/lock_calls.hpp"
 #include "lock/mode.hpp"
 #include "protocol/feature_gate.hpp"
-#include "protocol/fencing_clock.hpp"
 #include "protocol/page_messages.hpp"
 #include "protocol/validation.hpp"
 
@@ -23,6 +22,17 @@ Status validate_page(Client& client, const PageImage& page) {
             "disk, and attach it with is_on_disk"};
   }
   return client.get_data_slots().check_capacity(/*has_page=*/!page.is_on_disk);
+}
+
+// Whether the lock has had request.mode ever since the engine filled the slot of `request`. A valid
+// lease shows that no eviction has ended the lock meanwhile.
+bool is_request_current(Client& client, const LockRequestRecord& request) {
+  bool is_unchanged = false;
+  client.get_lock_states().update_state(request.lock, [&](const LockState& state) {
+    is_unchanged = state.request_number == request.number && state.mode == request.mode;
+  });
+  return is_unchanged && find_lock_transaction(client, request.lock) &&
+         client.get_lease_state() == LeaseState::valid;
 }
 
 }  // namespace
@@ -62,21 +72,30 @@ void submit_grant_slot(ClientSession& session, DataSlotId id, const Operation& r
       {}, &limit);
 }
 
-void finish_grant_slot(Client& client, DataSlotId id, bool is_delivered) {
-  if (is_delivered) {
-    const auto [slot, address, data] = client.get_data_slots().get_entry(id);
-    *data = {data->page_buffer};
-    // The client has granted a down-conversion by itself if its node hangs.
-    if (slot->is_done != 0) {
+void deliver_grant_slot(Client& client, const LockRequestRecord& request) {
+  const auto [slot, address, data] = client.get_data_slots().get_entry(request.data_slot);
+  *data = {data->page_buffer};
+  // The client has granted a down-conversion by itself if its node hangs.
+  if (slot->is_done != 0 && is_request_current(client, request)) {
+    data->value = slot->value;
+    if (request.mode > Mode::CR) {
       *data = {data->page_buffer, slot->value, slot->page_state, slot->page_size,
                slot->page_version};
     }
-    if (data->page_size != 0 && data->page_size <= data->page_buffer.size()) {
-      std::ranges::copy(get_page_block(client, address, data->page_size),
-                        data->page_buffer.begin());
-    }
   }
-  client.get_data_slots().return_slot(id);
+  if (data->page_size != 0 && data->page_size <= data->page_buffer.size()) {
+    std::ranges::copy(get_page_block(client, address, data->page_size), data->page_buffer.begin());
+  }
+  discard_grant_slot(client, request.data_slot);
+}
+
+LockRequestRecord begin_page_read(Client& client, LockId lock, GrantData& data) {
+  LockRequestRecord read{.lock = lock, .data_slot = borrow_grant_slot(client, &data)};
+  client.get_lock_states().update_state(lock, [&](const LockState& state) {
+    read.mode = state.mode;
+    read.number = state.request_number;
+  });
+  return read;
 }
 
 Status refuse_range_lock(Client& client, LockId lock) {
@@ -156,24 +175,17 @@ void submit_release_data(ClientSession& session, LockId lock, const ReleaseData*
   }
 }
 
-CommitNumber get_commit_number(Client& client) {
-  return std::max(client.get_page().commit_number.load(), client.get_header().commit_number.load());
-}
+CommitNumber get_commit_number(Client& client) { return client.get_commit_numbers().get_number(); }
 
 Result<CommitNumber> issue_commit_number(Client& client) {
   INTERLOCK_RETURN_IF_ERROR(client.check_running());
   INTERLOCK_RETURN_IF_ERROR(require_pages(client, "commit numbers"));
-  std::atomic<CommitNumber>& last_number = client.get_header().commit_number;
-  CommitNumber previous_number = last_number;
-  CommitNumber number = 0;
-  do {
-    number = std::max(previous_number, client.get_page().commit_number.load()) + 1;
-    if (FencingClock::is_exhausted(number)) [[unlikely]] {
-      return Status(RetryCause::limit, "this epoch has no commit numbers left");
-    }
-  } while (!last_number.compare_exchange_weak(previous_number, number));
+  const std::optional<CommitNumber> number = client.get_commit_numbers().issue_number();
+  if (!number) [[unlikely]] {
+    return Status(RetryCause::limit, "this epoch has no commit numbers left");
+  }
   // A node that closes this client reads the number after it has published the stop.
-  return client.is_stopped() ? Result<CommitNumber>(client.make_stopped_error()) : number;
+  return client.is_stopped() ? Result<CommitNumber>(client.make_stopped_error()) : *number;
 }
 
 }  // namespace interlock::detail

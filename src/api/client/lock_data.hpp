@@ -1,7 +1,7 @@
 // A client's handling of GrantData, ReleaseData and commit numbers. Thread-safe.
 #pragma once
 
-#include "client/client.hpp"
+#include "client/lock_requests.hpp"
 
 namespace interlock::detail {
 
@@ -18,8 +18,17 @@ Operation make_grant_slot_operation(Client& client, DataSlotId id, OperationType
 // Precedes the submission of `request`, whose grant then fills the slot.
 void submit_grant_slot(ClientSession& session, DataSlotId id, const Operation& request,
                        const RequestLimit& limit);
-// Returns the slot. With `is_delivered`, first copies it to its GrantData.
-void finish_grant_slot(Client& client, DataSlotId id, bool is_delivered);
+// Borrows a slot for read_page(), and records the lock's present mode and request number.
+LockRequestRecord begin_page_read(Client& client, LockId lock, GrantData& data);
+// The only function that writes a GrantData or its buffer. Call it when the application receives
+// the grant or the read `request`. If the lock has since ended or had another request, or the lease
+// has lapsed, the page is `unknown`, the value is invalid and the buffer is unchanged. Returns the
+// slot to its pool.
+void deliver_grant_slot(Client& client, const LockRequestRecord& request);
+// Returns the slot to its pool, and leaves its GrantData unchanged.
+inline void discard_grant_slot(Client& client, DataSlotId id) {
+  client.get_data_slots().return_slot(id);
+}
 
 // Precedes submit_release_data(), and any change of `lock`. `data` may be null.
 Status validate_release_data(Client& client, LockId lock, const ReleaseData* data,

@@ -276,11 +276,10 @@ void confirm_grant(Client& client, LockId lock) {
       {.type = OperationType::confirm_grant, .lock = static_cast<Handle>(lock)});
 }
 
-bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant,
-                   bool confirms_exchange) {
-  if (request.data_slot != 0) [[unlikely]] {
-    finish_grant_slot(client, request.data_slot, /*is_delivered=*/true);
-  }
+namespace {
+
+bool record_grant(Client& client, const LockRequestRecord& request, const Event& grant,
+                  bool confirms_exchange) {
   if (request.is_adoption) [[unlikely]] {
     // An end of the lock between these two steps leaves an orphan, which loses nothing.
     if (!find_lock_transaction(client, request.lock)) {
@@ -310,9 +309,20 @@ bool receive_grant(Client& client, const LockRequestRecord& request, const Event
   return is_held;
 }
 
+}  // namespace
+
+bool receive_grant(Client& client, const LockRequestRecord& request, const Event& grant,
+                   bool confirms_exchange) {
+  const bool is_held = record_grant(client, request, grant, confirms_exchange);
+  if (request.data_slot != 0) [[unlikely]] {
+    is_held ? deliver_grant_slot(client, request) : discard_grant_slot(client, request.data_slot);
+  }
+  return is_held;
+}
+
 void receive_failure(Client& client, const LockRequestRecord& request) {
   if (request.data_slot != 0) [[unlikely]] {
-    finish_grant_slot(client, request.data_slot, /*is_delivered=*/false);
+    discard_grant_slot(client, request.data_slot);
   }
   if (request.is_new_lock()) {
     forget_lock(client, request.lock);

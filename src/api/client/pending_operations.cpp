@@ -64,10 +64,6 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
       --client_.get_write_count();
     }
   }
-  if (event.type == EventType::page_read && operation.request.data_slot != 0) [[unlikely]] {
-    finish_grant_slot(client_, std::exchange(operation.request.data_slot, 0),
-                      event.status == StatusCode::ok);
-  }
   if (operation.type == OperationType::prepare_transaction) [[unlikely]] {
     event.type = EventType::prepared;  // The engine reports it as `released`.
   }
@@ -76,7 +72,7 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
     ++answered_count_;
   }
   if (!operation.is_abandoned) [[likely]] {
-    operation.is_buffered = is_request_outcome(event);
+    operation.is_buffered = is_request_outcome(event) || event.type == EventType::page_read;
     event.lock = operation.request.lock;
     event.context = operation.is_buffered ? event.context : operation.context;
     buffer.push_event(event);
@@ -86,6 +82,9 @@ void PendingOperations::translate_event(Event event, EventBuffer& buffer) {
 
 void PendingOperations::deliver_events(std::span<Event> events) {
   for (Event& event : events) {
+    if (event.type == EventType::page_read) [[unlikely]] {
+      deliver_page_read(event);
+    }
     if (!is_request_outcome(event)) {
       continue;
     }
@@ -108,10 +107,23 @@ void PendingOperations::deliver_events(std::span<Event> events) {
   }
 }
 
+void PendingOperations::deliver_page_read(Event& event) {
+  const auto index = static_cast<PoolIndex>(encode_context(event.context));
+  PendingOperation& operation = operations_[index];
+  if (const LockRequestRecord& read = operation.request; read.data_slot != 0) {
+    event.status == StatusCode::ok ? deliver_grant_slot(client_, read)
+                                   : discard_grant_slot(client_, read.data_slot);
+  }
+  event.context = operation.context;
+  operation.request.data_slot = 0;
+  operation.is_buffered = false;
+  free_if_finished(index);
+}
+
 void PendingOperations::discard_grant_data() {
   operations_.visit_all([this](PoolIndex index) {
     if (const DataSlotId slot = std::exchange(operations_[index].request.data_slot, 0)) {
-      finish_grant_slot(client_, slot, /*is_delivered=*/false);
+      discard_grant_slot(client_, slot);
     }
   });
 }

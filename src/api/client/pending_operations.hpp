@@ -16,12 +16,12 @@ struct PendingOperation {
   LockRequestRecord request;  // A release has only its lock.
   bool is_abandoned = false;  // The client has ended it, so the engine's events are dropped.
   bool is_answered = false;   // The engine's final event has been read.
-  bool is_buffered = false;   // Its `granted` or `failed` is in the EventBuffer.
+  bool is_buffered = false;   // Its `granted`, `failed` or `page_read` is in the EventBuffer.
 };
 
 // An operation's index is its context in the engine. Because the client keeps this table, each
 // operation ends with one event even if the engine fails or its process dies. In the EventBuffer,
-// `granted` and `failed` still have that index as their context. Not thread-safe.
+// `granted`, `failed` and `page_read` still have that index as their context. Not thread-safe.
 class PendingOperations {
  public:
   explicit PendingOperations(Client& client) : client_(client) {}
@@ -59,6 +59,7 @@ class PendingOperations {
 
  private:
   void free_if_finished(PoolIndex index);
+  void deliver_page_read(Event& event);
   const LockRequestRecord& get_request(const Event& outcome) {
     return operations_[encode_context(outcome.context)].request;
   }

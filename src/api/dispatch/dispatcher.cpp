@@ -518,6 +518,9 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
     }
   }
   events_.clear();
+  if (!unreported_exchanges_.empty()) [[unlikely]] {
+    confirm_unreported_exchanges();
+  }
   if (context_.grant_data.has_new_grants()) [[unlikely]] {
     process_new_grants();
   }
@@ -554,19 +557,38 @@ void Dispatcher::end_binding(ClientState& client, PoolIndex index) {
   }
 }
 
+// The old mode thus ends only in confirm_conversion() or with the lock, and both pass the
+// WriteBarrier. The lock of a closed client keeps both modes until its release.
 bool Dispatcher::retain_both_modes(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
-  Conversion& conversion = *context_.clients[client_id]->conversions.find_conversion(index);
-  conversion.needs_confirmation = context_.ports.find_port(conversion.port) != nullptr;
-  if (conversion.needs_confirmation) {
+  ClientState& client = *context_.clients[client_id];
+  Conversion& conversion = *client.conversions.find_conversion(index);
+  conversion.needs_confirmation = true;
+  if (context_.ports.find_port(conversion.port) != nullptr) {
     // Deadlines are rounded up, so that one wake-up serves many conversions.
     const MonotonicTime deadline =
         std::chrono::ceil<std::chrono::duration<std::int64_t, std::deci>>(context_.now +
                                                                           kConfirmationTimeout);
     unconfirmed_conversions_.push_back({deadline, notice_context, conversion.number});
     context_.deferral_deadline = std::min(context_.deferral_deadline, deadline);
+  } else if (!client.is_closed) {
+    unreported_exchanges_.push_back(notice_context);
   }
-  return conversion.needs_confirmation;
+  return true;
+}
+
+// No application receives the grant of a destroyed queue, so this confirms it in its place.
+[[gnu::noinline]] void Dispatcher::confirm_unreported_exchanges() {
+  for (void* const notice_context : std::exchange(unreported_exchanges_, {})) {
+    const auto [client_id, index] = BindingKey::decode(notice_context);
+    if (const HandleBinding* const binding = find_binding(notice_context)) {
+      Operation operation{.type = OperationType::confirm_grant,
+                          .lock = make_handle(binding->generation, index)};
+      OperationExecutor(context_, *context_.clients[client_id], operation)
+          .confirm_conversion(index);
+    }
+  }
+  context_.route_events();
 }
 
 std::optional<Mode> Dispatcher::find_unconfirmed_mode(void* notice_context) {

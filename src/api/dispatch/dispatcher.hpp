@@ -145,6 +145,7 @@ class Dispatcher final : private RequesterObserver {
   void expire_deferred_operations();
   // Returns the next deadline in unconfirmed_conversions_.
   MonotonicTime mark_overdue_conversions();
+  void confirm_unreported_exchanges();
   void process_new_grants();
   void route_notice(const EngineEvent& event);
   HandleBinding* find_binding(void* notice_context);
@@ -168,6 +169,7 @@ class Dispatcher final : private RequesterObserver {
   bool may_pause_embedded_clients_ = true;
   std::vector<Event> node_events_;
   std::deque<UnconfirmedConversion> unconfirmed_conversions_;  // Some are confirmed by now.
+  std::vector<void*> unreported_exchanges_;  // By BindingKey, until the end of route_events().
 };
 
 }  // namespace interlock::detail

@@ -19,6 +19,8 @@ class OperationExecutor {
   void expire_deferred();
   // Runs one slice of the operations that waited for context.completed_writes.
   static void run_deferred_operations(DispatchContext& context);
+  // Ends the old mode of a granted conversion between CW and PR, after the client's writes.
+  void confirm_conversion(PoolIndex index);
 
  private:
   Status run_operation();
@@ -106,7 +108,6 @@ class OperationExecutor {
   Mode get_application_mode(PoolIndex index);
   Result<LockStateReply> get_lock_state();
   void withdraw_conversion();
-  void confirm_conversion(PoolIndex index);
 
   DispatchContext& context_;
   Engine& engine_;

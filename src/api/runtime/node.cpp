@@ -230,10 +230,14 @@ Result<bool> Node::cancel(LockId lock) {
 
 Result<ValueBlock> Node::get_value(LockId lock) {
   const posix::CancellationGuard cancellation_guard;
-  return call_with_lock(*client_, OperationType::get_value, lock,
-                        [lock](ClientSession& session, const Operation&) {
-                          return detail::read_value(session, lock);
-                        });
+  return call_with_lock(
+      *client_, OperationType::get_value, lock, [lock](ClientSession& session, const Operation&) {
+        Result<ValueBlock> value = detail::read_value(session, lock);
+        // Without a lease, another node may have been granted the resource.
+        return value.is_ok() && session.get_client().get_lease_state() != detail::LeaseState::valid
+                   ? ValueBlock()
+                   : value;
+      });
 }
 
 Status Node::set_value(LockId lock, std::string_view bytes) {

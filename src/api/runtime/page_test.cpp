@@ -1,4 +1,6 @@
 // Value blocks and pages in grants and releases, and commit numbers, embedded and attached.
+#include <poll.h>
+
 #include <random>
 
 #include "runtime/fault_injection.hpp"
@@ -390,6 +392,52 @@ TEST_P(PageTest, CommitNumberOfAFastLockReachesTheNextWriter) {
   EXPECT_OK(lock.release());
   const Lock writer = acquire_lock(2, "table");
   EXPECT_GE(get_node(2).get_commit_number(), number);
+}
+
+TEST_P(PageTest, CommitNumberCoversTheLocksOfEveryHandleOfTheProcess) {
+  Node other_handle = attach_to_node(nodes_[0]);
+  Lock lock = get_value(other_handle.acquire("row", Mode::EX));
+  CommitNumber number = get_value(other_handle.issue_commit_number());
+  for (int count = 0; count < 100; ++count) {
+    const CommitNumber previous_number = number;
+    number = get_value(get_node(0).issue_commit_number());
+    EXPECT_GT(number, previous_number);
+  }
+  EXPECT_LT(get_node(1).get_commit_number(), number);
+  EXPECT_OK(lock.release());
+  const Lock writer = acquire_lock(2, "row");
+  EXPECT_GE(get_node(2).get_commit_number(), number);
+}
+
+TEST_P(PageTest, LateGrantOrReadLeavesTheBufferOfALaterGrant) {
+  Node& node = get_node(0);
+  CompletionQueue queue = open_queue(0);
+  const Lock lock = get_value(node.acquire("page", Mode::NL));
+  PageFrame frame;
+  std::uint64_t version = 0;
+  for (const EventType type : {EventType::page_read, EventType::granted, EventType::failed}) {
+    const std::string old_bytes = "old";
+    const ReleaseData old_data = make_page_data(old_bytes, ++version);
+    EXPECT_OK(node.convert(lock.get_id(), Mode::EX));
+    EXPECT_OK(node.convert(lock.get_id(), Mode::PW, {.release_data = &old_data}));
+    EXPECT_OK(type == EventType::page_read
+                  ? queue.read_page(lock.get_id(), frame.data, nullptr)
+                  : queue.request_conversion(lock.get_id(),
+                                             type == EventType::granted ? Mode::PR : Mode::EX,
+                                             {.grant_data = &frame.data}, nullptr));
+    pollfd request{queue.get_file_descriptor(), POLLIN};
+    ASSERT_EQ(::poll(&request, 1, 10'000), 1);
+    EXPECT_OK(node.cancel(lock.get_id()));
+    EXPECT_OK(node.convert(lock.get_id(), Mode::NL));
+    write_page(1, "page", make_page_data("new", ++version));
+    EXPECT_OK(node.convert(lock.get_id(), Mode::EX, {.grant_data = &frame.data}));
+    frame.buffer.replace(0, 3, "own");
+    skip_to_event(queue, type);
+    EXPECT_EQ(frame.buffer.substr(0, 3), "own");
+    EXPECT_EQ(frame.data.page_state,
+              type == EventType::failed ? PageState::current : PageState::unknown);
+    EXPECT_EQ(frame.data.page_version, type == EventType::failed ? version : 0);
+  }
 }
 
 TEST_P(PageTest, RefusesTheNamesOfGuards) {

@@ -29,11 +29,10 @@ Status CompletionQueue::read_page(LockId lock, GrantData& data, void* context) {
   INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
   INTERLOCK_RETURN_IF_ERROR(prepare_page_read(submission.get_session(), lock, data));
   const detail::Client::FailureGuard failure_guard(client);
-  const detail::DataSlotId slot = detail::borrow_grant_slot(client, &data);
-  const PoolIndex index = submission.add_operation(
-      {OperationType::read_page, context, {.lock = lock, .data_slot = slot}});
+  const detail::LockRequestRecord read = detail::begin_page_read(client, lock, data);
+  const PoolIndex index = submission.add_operation({OperationType::read_page, context, read});
   submission.get_session().submit_operation(detail::make_grant_slot_operation(
-      client, slot, OperationType::read_page,
+      client, read.data_slot, OperationType::read_page,
       {.port = queue_->get_port(), .context = index, .lock = static_cast<detail::Handle>(lock)}));
   return {};
 }
@@ -43,10 +42,12 @@ Status Node::read_page(LockId lock, GrantData& data) {
   INTERLOCK_RETURN_IF_ERROR(client_->check_running());
   detail::ClientSession& session = *client_->get_session();
   INTERLOCK_RETURN_IF_ERROR(prepare_page_read(session, lock, data));
-  const detail::DataSlotId slot = detail::borrow_grant_slot(*client_, &data);
-  Status status = session.run_call(detail::make_grant_slot_operation(
-      *client_, slot, OperationType::read_page, {.lock = static_cast<detail::Handle>(lock)}));
-  detail::finish_grant_slot(*client_, slot, status.is_ok());
+  const detail::LockRequestRecord read = detail::begin_page_read(*client_, lock, data);
+  Status status = session.run_call(
+      detail::make_grant_slot_operation(*client_, read.data_slot, OperationType::read_page,
+                                        {.lock = static_cast<detail::Handle>(lock)}));
+  status.is_ok() ? detail::deliver_grant_slot(*client_, read)
+                 : detail::discard_grant_slot(*client_, read.data_slot);
   return status;
 }
 

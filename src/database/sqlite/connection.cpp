@@ -6,6 +6,7 @@
 
 #include "sqlite/database_file.hpp"
 #include "sqlite/errors.hpp"
+#include "sqlite/pragmas.hpp"
 #include "sqlite/statements.hpp"
 
 namespace interlock::sqlite {
@@ -63,6 +64,15 @@ sqlite3* Connection::get_handle() const {
 
 bool Connection::invoke_busy_handler() const {
   return busy_handler_ != nullptr && busy_handler_(busy_context_) != 0;
+}
+
+// A file's first lock usually serves a schema load. SQLite then accepts no schema name, and asks no
+// authorizer.
+void Connection::enable_fetch_calls() const {
+  const std::string sql = fmt::format("PRAGMA mmap_size={}", kFetchOnlyMappingLimit);
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(get_handle(), sql.c_str(), -1, &statement, nullptr);
+  sqlite3_finalize(statement);
 }
 
 // The commit hook covers what has started earlier, such as a blob handle.

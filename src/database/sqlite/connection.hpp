@@ -31,6 +31,9 @@ class Connection {
   // Returns whether to keep waiting. The handler of busy_timeout sleeps first.
   bool invoke_busy_handler() const;
 
+  // Makes SQLite call xFetch before it looks for a page in its cache. The pragma that
+  // does so takes effect when it is prepared, and is never run.
+  void enable_fetch_calls() const;
   // Makes every later statement fail, except BEGIN and ROLLBACK. It replaces the program's progress
   // handler and commit hook.
   void refuse_statements() const;

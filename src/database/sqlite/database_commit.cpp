@@ -108,6 +108,9 @@ void DatabaseFile::finish_commit() {
     store_commit();
   } else if (transaction_.phase == WritePhase::optional) {
     store_initial_page();
+  } else if (transaction_.phase != WritePhase::stored) {
+    throw_if_aborted();  // The transaction may have read only cached pages, and changed none.
+    verify_locks();
   }
   transaction_.phase = WritePhase::ended;
 }

@@ -138,6 +138,41 @@ std::uint64_t DatabaseFile::get_size() {
   return get_file().get_size();
 }
 
+// While a cursor is open, SQLite keeps SHARED, and no other call precedes a statement that reads
+// only cached pages.
+void DatabaseFile::verify_cache() {
+  throw_if_aborted();
+  // sqlite3_serialize() would store zeros after a failure. Its pragma has made this check.
+  if (!attachment_->node.is_lease_valid() &&
+      (!get_file().has_snapshot() || count_executing_statements(connection_.get_handle()) != 0))
+      [[unlikely]] {
+    run_page_access([this] { verify_lease(); });
+  }
+}
+
+void DatabaseFile::require_fetch_calls() {
+  if (!has_fetch_calls_) [[unlikely]] {
+    connection_.enable_fetch_calls();
+  }
+  if (!has_fetch_calls_) [[unlikely]] {
+    throw ConfigurationError(
+        "the extension needs PRAGMA mmap_size, which the authorizer or this build of SQLite "
+        "refuses");
+  }
+}
+
+// SQLite has set the file's mmap_size to `limit`, or asks for it if that is negative.
+void DatabaseFile::handle_mapping_limit(sqlite3_int64& limit) {
+  const sqlite3_int64 new_limit = std::exchange(limit, 0);
+  if (new_limit < 0) {
+    return;
+  }
+  has_fetch_calls_ = new_limit != 0;
+  if (transaction_.is_open()) {
+    require_fetch_calls();
+  }
+}
+
 void DatabaseFile::raise_lock(int level) {
   wait_policy_ = {kMinLockTimeout};
   if (!transaction_.is_open()) {
@@ -192,6 +227,9 @@ int DatabaseFile::control_file(int operation, void* argument) {
     case SQLITE_FCNTL_BUSYHANDLER:
       connection_.set_busy_handler(argument);
       return SQLITE_OK;
+    case SQLITE_FCNTL_MMAP_SIZE:
+      handle_mapping_limit(*static_cast<sqlite3_int64*>(argument));
+      return SQLITE_OK;
     case SQLITE_FCNTL_VFSNAME:
       *static_cast<char**>(argument) = sqlite3_mprintf("interlock");
       return SQLITE_OK;
@@ -243,6 +281,7 @@ void DatabaseFile::begin_transaction() {
     std::rethrow_exception(failure_);
   }
   connection_.require_supported_files();
+  require_fetch_calls();
   const Activity activity = get_activity(connection_.get_handle());
   // An R*Tree's constructor discards SQLITE_BUSY from its read of sqlite_stat1, and the table then
   // finds and stores no row. Under the busy handler, SQLite repeats the same statement.
@@ -477,7 +516,10 @@ void DatabaseFile::prepare_full_scan(bool needs_snapshot) {
 // sqlite3_serialize() reports the failure of its pragma, so that reads every page in advance.
 void DatabaseFile::load_snapshot() {
   if (get_file().get_committed_size() < kMaxSerializedSize) {
-    run_page_access([this] { get_file().load_snapshot(); });
+    run_page_access([this] {
+      verify_lease();
+      get_file().load_snapshot();
+    });
   }
 }
 

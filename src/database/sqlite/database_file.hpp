@@ -33,6 +33,7 @@ struct DatabaseOptions {
 //   5. A transaction reads and commits only while all its shared files have their locks.
 //   6. After a failure of the node, the disk or TMPDIR, no statement of the connection succeeds.
 //   7. No transaction on a database with a virtual table is concurrent.
+//   8. SQLite reads its cache only after verify_cache(), which needs the locks and a valid lease.
 class DatabaseFile : public File {
  public:
   // `path` is the argument of xOpen.
@@ -43,6 +44,7 @@ class DatabaseFile : public File {
   void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes) override;
   void truncate_bytes(std::uint64_t size) override;
   std::uint64_t get_size() override;
+  void verify_cache() override;
   void raise_lock(int level) override;
   void lower_lock(int level) override;
   int control_file(int operation, void* argument) override;
@@ -83,6 +85,8 @@ class DatabaseFile : public File {
   void exclude_commits();
   void end_transaction();
   void verify_lease();
+  void require_fetch_calls();
+  void handle_mapping_limit(sqlite3_int64& limit);
   void run_without_lock(const std::function<void()>& operation);
   void run_page_access(const std::function<void()>& operation);
   void run_serial_operation(const std::function<void()>& operation);
@@ -122,6 +126,7 @@ class DatabaseFile : public File {
   TransactionState transaction_;
   Hints hints_;
   WaitPolicy wait_policy_;
+  bool has_fetch_calls_ = false;
   CacheState cache_state_ = CacheState::unversioned;
   std::uint32_t change_counter_ = 0;   // As SQLite reads it.
   std::uint32_t written_counter_ = 0;  // As SQLite last wrote it.

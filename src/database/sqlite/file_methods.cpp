@@ -71,8 +71,14 @@ int check_reserved_lock(sqlite3_file* /*handle*/, int* is_reserved) {
   return SQLITE_OK;
 }
 
+// Without a mapping, SQLite uses its cache or xRead.
+int fetch_page(sqlite3_file* handle, sqlite3_int64 /*offset*/, int /*size*/, void** mapping) {
+  *mapping = nullptr;
+  return call_file(handle, SQLITE_IOERR_READ, [](File& file) { file.verify_cache(); });
+}
+
 constexpr sqlite3_io_methods kMethods = {
-    .iVersion = 1,
+    .iVersion = 3,
     .xClose = close_file,
     .xRead = read_file,
     .xWrite = write_file,
@@ -84,7 +90,9 @@ constexpr sqlite3_io_methods kMethods = {
     .xCheckReservedLock = check_reserved_lock,
     .xFileControl = control_file,
     .xSectorSize = [](sqlite3_file*) { return 512; },
-    .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; }};
+    .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
+    .xFetch = fetch_page,
+    .xUnfetch = [](sqlite3_file*, sqlite3_int64, void*) { return SQLITE_OK; }};
 
 }  // namespace
 

@@ -22,6 +22,8 @@ class File {
   virtual std::uint64_t get_size() = 0;
   // A database commits in SQLITE_FCNTL_SYNC instead, which synchronous=OFF does not omit.
   virtual int sync_file() { return SQLITE_OK; }
+  // Precedes SQLite's use of a page, also of a cached one. See Connection::enable_fetch_calls().
+  virtual void verify_cache() {}
   virtual void raise_lock(int /*level*/) {}
   virtual void lower_lock(int /*level*/) {}
   virtual int control_file(int /*operation*/, void* /*argument*/) { return SQLITE_NOTFOUND; }

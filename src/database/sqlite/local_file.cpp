@@ -82,6 +82,9 @@ int control_local_file(sqlite3_file* handle, int operation, void* argument) {
     }
   } else if (operation == SQLITE_FCNTL_COMMIT_PHASETWO) {
     file.was_written = false;  // With nolock=1 or locking_mode=EXCLUSIVE, no unlock follows.
+  } else if (operation == SQLITE_FCNTL_MMAP_SIZE &&
+             *static_cast<sqlite3_int64*>(argument) == kFetchOnlyMappingLimit) {
+    return SQLITE_OK;  // It is meant for the shared files, and this one keeps its limit.
   } else if (operation == SQLITE_FCNTL_PRAGMA && file.connection.has_handle()) {
     sqlite3* const connection = file.connection.get_handle();
     const char* const main_path = sqlite3_db_filename(connection, sqlite3_db_name(connection, 0));

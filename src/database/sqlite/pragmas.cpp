@@ -40,7 +40,7 @@ int check_shared_pragma(void* argument) {
     return refuse_pragma(
         argument, "WAL needs memory that all connections share, and the VFS has its own redo log");
   }
-  if (has_name(argument, "mmap_size") && std::strtoll(value, nullptr, 0) > 0) {
+  if (has_name(argument, "mmap_size") && std::strtoll(value, nullptr, 0) > kFetchOnlyMappingLimit) {
     return refuse_pragma(argument, "the shared disk cannot be mapped into memory");
   }
   return check_local_pragma(argument, /*is_main=*/true);

@@ -3,6 +3,9 @@
 
 namespace interlock::sqlite {
 
+// An mmap_size that maps no page, but makes SQLite call xFetch.
+inline constexpr long long kFetchOnlyMappingLimit = 1;
+
 // These handle SQLITE_FCNTL_PRAGMA. They return SQLITE_ERROR with a message, or SQLITE_NOTFOUND.
 // SQLite shows a pragma without a schema only to `main`, but can apply it to every database.
 int check_shared_pragma(void* argument);

@@ -64,6 +64,7 @@ class SharedFile {
   // Copies the committed pages, so that no read needs the node until a commit or the transaction's
   // end.
   void load_snapshot();
+  bool has_snapshot() const { return snapshot_.get_size() != 0; }
 
   void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes);
   // If the file grows again, the bytes that are not written have an unspecified value.

@@ -34,6 +34,10 @@ class LivenessWord {
   bool has_owner_died() const {
     return (__atomic_load_n(&mutex_.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_OWNER_DIED) != 0;
   }
+  // The owner's thread ID in its own PID namespace, or 0 without an owner.
+  pid_t get_owner_id() const {
+    return __atomic_load_n(&mutex_.__data.__lock, __ATOMIC_ACQUIRE) & FUTEX_TID_MASK;
+  }
 
  private:
   pthread_mutex_t mutex_{};

@@ -1,0 +1,17 @@
+# Checking SQLite's cached reads
+
+While a cursor is open, SQLite keeps SHARED, and starts statements without `xLock`. It then answers from its cache, whether or not the
+extension still has its locks. SQL-100 to SQL-102 are this one defect.
+
+| Option | Outcome |
+|---|---|
+| A progress handler or a trace callback | A program's own replaces it, which was SQL-102. |
+| A thread that calls `sqlite3_interrupt` when the lease lapses | It races with the statement after a pause of the process, and a short lapse would end every open cursor. |
+| A failing rollback, which puts the pager into its error state | It covers only a failure that a write has noticed. |
+| A page cache of the extension's own | It can be configured only before SQLite is initialized. |
+| `xFetch` | Chosen. With an `mmap_size` above 0, SQLite calls it before it looks in its cache, and reports its error. |
+
+The first attempt named the schema in the pragma. SQLite refuses that during a schema load, which is nearly always a file's first lock.
+So the pragma sets 1 byte for the whole connection, and the shim of a local file ignores that size.
+
+SQLite omits `xFetch` for the cursor of a write, which the commit's check covers, and for page 1.
