@@ -1,5 +1,5 @@
-# case: API-100 @race
-# case: API-100 --queue @race
+# case: API-100
+# case: API-100 --queue
 """A dead process loses CW to its own pending conversion, while its write is still in flight.
 
 An attached process holds CW, and its conversion to PR waits for another CW holder. Still under CW,

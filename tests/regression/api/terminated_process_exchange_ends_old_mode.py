@@ -1,4 +1,4 @@
-# case: API-100 @race
+# case: API-100
 """A terminated process loses a persistent CW to its own pending conversion, within its lease.
 
 An attached process holds a persistent CW, and its conversion to PR waits for another CW holder. It

@@ -1,4 +1,4 @@
-# case: PAGE-11 @race
+# case: PAGE-11
 """In the C API, a request clears its interlock_grant_data at the call, also if it then fails.
 
 A process holds a page in PR, and its try-lock for EX with the same grant_data gets `conflict`.

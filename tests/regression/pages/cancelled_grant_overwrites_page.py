@@ -1,4 +1,4 @@
-# case: PAGE-2 @race
+# case: PAGE-2
 """The poll that reports a conversion as `cancelled` overwrites grant_data with an outdated page.
 
 A process requests PR with grant_data on a queue, and cancels it before it polls the grant. Without

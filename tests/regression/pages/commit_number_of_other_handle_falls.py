@@ -1,5 +1,5 @@
-# case: PAGE-4 @race
-# case: PAGE-4 --socket @race
+# case: PAGE-4
+# case: PAGE-4 --socket
 """A commit number falls if the process holds the lock through another handle than the issuing one.
 
 A process on node 0 has one transaction with an EX lock in `default` and one in a second lockspace.

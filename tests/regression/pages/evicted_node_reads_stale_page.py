@@ -1,4 +1,4 @@
-# case: PAGE-6 @race
+# case: PAGE-6
 """A node that is cut off and evicted calls an overwritten page `current`.
 
 Clients of node 0 hold a page in PR, one on the socket and one attached. All packets of node 0 are

@@ -1,4 +1,4 @@
-# case: PAGE-5 @race
+# case: PAGE-5
 """The documented page recovery loses a member's change if read_page returns `unknown`.
 
 Node 1 changes byte 0 of a page, and keeps version 1 unwritten. Node 2 receives it, changes byte 1,

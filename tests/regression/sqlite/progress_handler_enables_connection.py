@@ -1,4 +1,4 @@
-# case: SQL-102 @race
+# case: SQL-102
 """A program's own progress handler makes a disabled connection answer with stale rows.
 
 The program limits each statement's time: it sets a progress handler, and clears it afterwards.

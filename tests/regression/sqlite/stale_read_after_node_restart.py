@@ -1,5 +1,5 @@
-# case: SQL-101 @race
-# case: SQL-101 --exclusive @race
+# case: SQL-101
+# case: SQL-101 --exclusive
 """A connection whose node has restarted reads stale rows from SQLite's cache, without an error.
 
 A connection on node 1 has a cursor from which it has fetched one row, so it keeps SHARED. Node 1

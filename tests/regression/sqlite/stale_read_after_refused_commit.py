@@ -1,5 +1,5 @@
-# case: SQL-100 @race
-# case: SQL-100 --two-files @race
+# case: SQL-100
+# case: SQL-100 --two-files
 """A connection with an open cursor reads stale rows after a refused COMMIT. No fault is needed.
 
 A batch job iterates over a cursor on the table `train`, and runs a transaction for a row. Its
