@@ -333,7 +333,10 @@ void receive_failure(Client& client, const LockRequestRecord& request) {
 
 void discard_outcome(Client& client, const LockRequestRecord& request) {
   if (request.is_adoption && find_lock_transaction(client, request.lock)) {
-    confirm_grant(client, request.lock);
+    const Client::FailureGuard failure_guard(client);
+    client.get_session()->submit_operation({.type = OperationType::confirm_grant,
+                                            .lock = static_cast<Handle>(request.lock),
+                                            .argument = 1});
   }
   update_request(client, request, [](LockState& state) {
     if (state.phase == RequestPhase::pending) {

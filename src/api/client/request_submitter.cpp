@@ -68,7 +68,7 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
   }
   // One handle remains, so that a transaction can still begin while the node hangs.
   INTERLOCK_RETURN_IF_ERROR(session_.reserve_handles(specifications.size() + 1, limit_));
-  return operation_.has_flag(kHoldFlag)
+  return operation_.has_flag(kHoldFlag) || operation_.is_adoption()
              ? Status()
              : session_.check_capacity(session_.get_client().get_page().lock_capacity,
                                        specifications.size(), "max_lock_count");

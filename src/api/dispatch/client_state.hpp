@@ -66,7 +66,8 @@ class ClientState {
   OperationReader reader;
   Pool<HandleBinding> bindings;
   ConversionLog conversions{bindings};
-  std::set<PoolIndex> unconfirmed_adoptions;  // The application has not received these locks.
+  // The application has not received these locks. The value is whether it still may.
+  std::map<PoolIndex, bool> unconfirmed_adoptions;
   // See OperationType::stage_range.
   boost::unordered_flat_map<Handle, EncodedRange> staged_ranges;
   WriteBarrier write_barrier;

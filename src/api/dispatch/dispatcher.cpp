@@ -610,6 +610,12 @@ bool Dispatcher::is_adoption_unconfirmed(void* notice_context) {
   return index != 0 && context_.clients[client_id]->unconfirmed_adoptions.contains(index);
 }
 
+bool Dispatcher::is_adoption_awaited(void* notice_context) {
+  const auto [client_id, index] = BindingKey::decode(notice_context);
+  return is_adoption_unconfirmed(notice_context) &&
+         context_.clients[client_id]->unconfirmed_adoptions.at(index);
+}
+
 bool Dispatcher::is_client_stopped(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
   return context_.page.stop.is_stopped() || (index != 0 && context_.clients[client_id]->is_closed);

@@ -31,6 +31,10 @@ Status OperationExecutor::convert_lock() {
   context_.upgrades.revoke_offer(BindingKey{client_.id, index}.encode());
   context_.grant_data.deliver_held_grant({client_.id, index});
   client_.conversions.pack_ended_conversions(engine_);
+  if (operation_.has_flag(kPersistentFlag) &&
+      engine_.has_provisional_persistence(binding->get_lock(engine_))) [[unlikely]] {
+    return make_pending_request_error(LockId{operation_.lock});
+  }
   Conversion& conversion = client_.conversions.find_or_add_conversion(index);
   confirm_conversion(index);  // The client has not withdrawn that grant, so it has received it.
   complete_conversion(*binding, conversion);
@@ -217,7 +221,8 @@ Result<LockStateReply> OperationExecutor::get_lock_state() {
                            !is_local_conversion(*conversion);
   const LockRecord& record = engine_.get_lock_record(get_lock());
   return LockStateReply{engine_.get_stored_token(get_lock()), get_application_mode(index),
-                        record.is_persistent, record.request != 0 || is_deferred};
+                        record.is_persistent && !engine_.has_provisional_persistence(get_lock()),
+                        record.request != 0 || is_deferred};
 }
 
 // No write depends on a mode that the application has not received, so this needs no barrier.

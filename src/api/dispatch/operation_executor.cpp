@@ -168,7 +168,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       INTERLOCK_RETURN_IF_ERROR(check_user());
       session_->retained_locks = std::make_shared<EncodedList<RetainedLock>>();
       return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
-                                         session_->retained_locks, get_target());
+                                         session_->retained_locks, get_target(), client_.lockspace);
     case OperationType::take_retained_locks:
       return write_reply(Result(take_next_part(session_->retained_locks)));
     case OperationType::release_retained_lock:
@@ -189,9 +189,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       return {};
     case OperationType::confirm_grant:
       if (get_lock() != LockId::none) {
-        if (client_.unconfirmed_adoptions.erase(get_handle_index(operation_.lock)) != 0) {
-          std::ignore = engine_.confirm_adoption(get_lock());  // It fails only on a stopped node.
-        }
+        confirm_adoption();
         confirm_conversion(get_handle_index(operation_.lock));
       }
       return {};
@@ -426,11 +424,25 @@ Status OperationExecutor::request_lock() {
     return {RetryCause::not_member, "the node is quiesced; use another node"};
   }
   if (operation_.is_adoption()) [[unlikely]] {
-    client_.unconfirmed_adoptions.insert(get_handle_index(handle));
+    client_.unconfirmed_adoptions[get_handle_index(handle)] = true;
   }
   const Result<LockId> lock = engine_.request_lock(request);
   complete_binding(lock.is_ok() ? *lock : LockId::none);
   return lock.is_ok() ? Status() : lock.get_status();
+}
+
+// The keeper stops waiting for a discarded adoption too, but any end of that lock leaves an orphan.
+void OperationExecutor::confirm_adoption() {
+  const auto entry = client_.unconfirmed_adoptions.find(get_handle_index(operation_.lock));
+  if (entry == client_.unconfirmed_adoptions.end()) {
+    return;
+  }
+  if (const bool is_discarded = operation_.argument != 0; is_discarded) {
+    entry->second = false;
+  } else {
+    client_.unconfirmed_adoptions.erase(entry);
+  }
+  std::ignore = engine_.confirm_adoption(get_lock());  // It fails only on a stopped node.
 }
 
 Handle OperationExecutor::find_lock() {

@@ -78,6 +78,7 @@ class OperationExecutor {
   Status query_locks();
   QueryResultReply take_query_result();
   Status complete_recovery();
+  void confirm_adoption();
 
   // These are in executor_pages.cpp.
   Status request_grant_data();  // Also for read_page.

@@ -46,6 +46,7 @@ Status RecoveryHandlers::complete_recovery(const ClientState& client, MemberId m
     recoveries_.erase(failed);
   } else {
     recovery = {recovery.awaited_lockspaces & ~own_bit, true};
+    engine_.complete_recovery_part(member, client.lockspace);
   }
   feeds_[client.lockspace].record_recovery(failed);
   return {};

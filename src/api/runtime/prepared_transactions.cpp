@@ -11,6 +11,9 @@ Status bind_global_id(Transaction& transaction, std::string_view global_id) {
   return detail::HandleAccess::get_state(transaction).bind_global_id(global_id);
 }
 
+// It fails only on a stopped node, or on one whose release lacks it.
+void finish_adoption(Transaction& transaction) { std::ignore = bind_global_id(transaction, {}); }
+
 Result<std::vector<PreparedTransaction>> Node::list_prepared_transactions(std::string_view prefix) {
   const posix::CancellationGuard cancellation_guard;
   auto entries = detail::run_lock_query(
@@ -53,6 +56,7 @@ Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view glo
   const auto held_locks = list_prepared_locks(global_id);
   INTERLOCK_RETURN_IF_ERROR(held_locks.get_status());
   INTERLOCK_RETURN_IF_ERROR(check_adopted_whole(*orphans, *held_locks));
+  finish_adoption(*transaction);
 
   AdoptedTransaction adopted{*std::move(transaction), {}};
   for (std::size_t index = 0; index < locks.size(); ++index) {

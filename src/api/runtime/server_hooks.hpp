@@ -86,6 +86,8 @@ Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std:
 // Restricts the adoptions of `transaction`, a joined one, to the locks of that prepared
 // transaction.
 Status bind_global_id(Transaction& transaction, std::string_view global_id);
+// The transaction has all those locks, so its later adoptions may take any orphan.
+void finish_adoption(Transaction& transaction);
 
 // The ticket of a savepoint that is created now.
 std::uint64_t get_next_ticket(CompletionQueue& queue);

@@ -88,7 +88,9 @@ enum class OperationType : std::uint8_t {
   discard_query_result,  // argument (port), size (key).
   get_lock_state,        // lock -> LockStateReply.
   withdraw_conversion,   // lock, argument (request number), size (1: ends only its persistence).
-  confirm_grant,   // lock. The application has an adoption, or a conversion between CW and PR.
+  // lock. The application has an adoption, or a conversion between CW and PR. With argument 1, it
+  // will never receive that adoption.
+  confirm_grant,
   get_membership,  // -> MembershipReply.
   get_statistics,  // -> Statistics.
   // The next three have a DataSlotAddress in `transaction`, and the page's `size`.

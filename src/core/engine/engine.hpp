@@ -83,7 +83,8 @@ class Engine {
   Status prepare_transaction(TransactionHandle transaction, std::string_view global_id,
                              EventTarget target);
   // The transaction's adoptions then take only locks of the prepared transaction `global_id`, and
-  // its persistent locks end in one record of the log.
+  // its persistent locks end in one record of the log. A second call, with an empty `global_id`,
+  // ends the former.
   Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
   void prefetch_records(TransactionHandle transaction, std::string_view name) const;
@@ -118,7 +119,7 @@ class Engine {
   Status locate(std::string_view name, EventTarget target);
   // These two end with the event `released`. The first has then filled `locks`.
   Status list_retained_locks(MemberId member, std::shared_ptr<EncodedList<RetainedLock>> locks,
-                             EventTarget target);
+                             EventTarget target, LockspaceId lockspace = kDefaultLockspace);
   // The event has `conflict`, and nothing changes, if an adoption on `name` was interrupted.
   Status release_retained_lock(MemberId member, std::string_view name, EventTarget target);
   // Ends with the event `released`, and has then filled `locks`.
@@ -128,6 +129,8 @@ class Engine {
   Status start_query(const LockQuery& query, std::shared_ptr<EncodedList<LockDetails>> locks,
                      std::function<void(StatusCode)> handle_end);
   Status complete_recovery(MemberId member);
+  // The handler of `lockspace` is done with `member`, but that of another lockspace is not.
+  void complete_recovery_part(MemberId member, LockspaceId lockspace);
   // Whether a recovery_requested awaits complete_recovery(). That counts as a write lock.
   bool has_running_recovery() const;
   // Whether an acknowledged release or a change of the log is incomplete. It can outlast its lock.
@@ -174,7 +177,7 @@ class Engine {
   // position now. The driver still runs those with request_conversion(), without a target.
   Status request_conversion_behind_writes(LockId lock, Mode mode, const RequestOptions& options,
                                           EventTarget target);
-  // RequesterObserver::is_adoption_unconfirmed() has become false for `lock`.
+  // RequesterObserver::is_adoption_awaited() has become false for `lock`.
   Status confirm_adoption(LockId lock);
   // Cancels the lock's request, and returns whether it holds more than `mode`. With
   // `invalidate_value`, the down-conversion that must then follow invalidates a writer's value.
@@ -187,6 +190,8 @@ class Engine {
                            EventTarget target);
   // Ends persistence that the application has not received.
   Status remove_persistence(LockId lock);
+  // Whether `lock` stays persistent only if an unanswered prepare succeeds.
+  bool has_provisional_persistence(LockId lock) const;
   // Ends the lock's request as its timeout would, if that only awaits the acknowledgement of the
   // held mode.
   Status end_acknowledgement(LockId lock);

@@ -299,12 +299,18 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
            (is_member || request.has_flag(kFailIfRetained));
   };
   // A recovery handler must not replace a persistent lock when it may mean a plain one. Of the
-  // retained modes, only CW can be held twice.
+  // retained modes, only CW can be held twice. A master learns of persistence before the log does,
+  // so any second lock in CW may be a plain one, whatever its flag says.
+  std::size_t match_count = 0;
+  const auto is_other_match = [&](const MasterLock& holder) {
+    return is_plain_match(holder) || (request.mode == Mode::CW && holder.held_mode == Mode::CW &&
+                                      !context_.view.contains(holder.owner) && ++match_count > 1);
+  };
   const bool is_ambiguous =
       request.has_flag(kPersistent) && !request.has_flag(kFailIfRetained) &&
       adoption.kind == AdoptionKind::by_name &&
       ((resource.is_frozen && request.mode == Mode::CW) ||
-       queues_.find_covering_holder(resource.queues, range, is_plain_match) != 0);
+       queues_.find_covering_holder(resource.queues, range, is_other_match) != 0);
   // A frozen resource may lack a retained lock, which only a recovery handler may ignore.
   const bool may_be_retained = resource.is_frozen && request.has_flag(kFailIfRetained);
   if (is_ambiguous || may_be_retained ||

@@ -25,6 +25,10 @@ class RequesterObserver {
   // Whether the application has not received the adoption of this lock. Any end of the lock then
   // leaves an orphan.
   virtual bool is_adoption_unconfirmed(void* /*notice_context*/) { return false; }
+  // Whether the application may still receive it, so that Engine::confirm_adoption() will follow.
+  virtual bool is_adoption_awaited(void* notice_context) {
+    return is_adoption_unconfirmed(notice_context);
+  }
   // Whether the lock's client has been stopped. Its request has then had its outcome, and the lock
   // ends without waiting for any other.
   virtual bool is_client_stopped(void* /*notice_context*/) { return false; }

@@ -33,6 +33,15 @@ Result<LockId> Adopter::request_adoption(const LockRequest& request) {
   return id;
 }
 
+void Adopter::record_recovery_start(MemberId departed) {
+  for (auto& [lockspace, handler] : handlers_) {
+    std::erase_if(handler.completed_recoveries, [this](MemberId member) {
+      return std::ranges::count(running_recoveries_, member) == 0;
+    });
+  }
+  running_recoveries_.push_back(departed);
+}
+
 bool Adopter::have_handler_requests_ended(std::uint64_t count) {
   while (!handler_requests_.empty() && find_pending_lock(handler_requests_.front()) == 0) {
     handler_requests_.pop_front();
@@ -59,12 +68,18 @@ void Adopter::send_claim(LockId id) {
                        .range = {EncodedRange(table_.get_range(lock))}};
   if (const PoolIndex transaction = table_[lock].transaction; transaction != 0) {
     request.handle = transactions.get_handle(transaction);
-    request.global_id = transactions[transaction].global_id;
+    if (transactions[transaction].is_adopting) {
+      request.global_id = transactions[transaction].global_id;
+    }
     request.is_joined = transactions[transaction].is_joined;
   }
   if (request.is_by_handler) {
-    request.recoveries = running_recoveries_;
-    request.listed_member = last_listed_member_;
+    const HandlerState& handler = handlers_[table_.get_lockspace(lock)];
+    std::ranges::copy_if(running_recoveries_, std::back_inserter(request.recoveries),
+                         [&](MemberId member) {
+                           return std::ranges::count(handler.completed_recoveries, member) == 0;
+                         });
+    request.listed_member = handler.last_listed_member;
   }
   publisher_.get_keeper_link().send_request(
       std::move(request), [this, id](const KeeperReply& reply) { handle_reply(id, reply); });

@@ -1,6 +1,8 @@
 // The requests that take over an orphan or a retained lock, until they go to the master.
 #pragma once
 
+#include <map>
+
 #include "recovery/deferred_tasks.hpp"
 
 namespace interlock {
@@ -17,8 +19,16 @@ class Adopter {
 
   // The members for which this node's recovery handler may be writing.
   std::vector<MemberId>& get_running_recoveries() { return running_recoveries_; }
-  // The recovery handler lists the retained locks of `departed`.
-  void record_listing(MemberId departed) { last_listed_member_ = departed; }
+  // Adds `departed` to those, for the handlers of all lockspaces.
+  void record_recovery_start(MemberId departed);
+  // The handler of `lockspace` lists the retained locks of `departed`.
+  void record_listing(MemberId departed, LockspaceId lockspace) {
+    handlers_[lockspace].last_listed_member = departed;
+  }
+  // It has completed its part of that recovery, so its adoptions no longer concern `departed`.
+  void record_completion(MemberId departed, LockspaceId lockspace) {
+    handlers_[lockspace].completed_recoveries.push_back(departed);
+  }
   // While it is set, the membership record has no room for the recovery of this member, which each
   // adoption of its handler would need.
   void set_record_full(bool is_record_full) { is_record_full_ = is_record_full; }
@@ -31,6 +41,12 @@ class Adopter {
   void repeat_refused_adoptions();
 
  private:
+  // No lockspace's handler affects what the adoptions of another replace.
+  struct HandlerState {
+    MemberId last_listed_member = MemberId::none;
+    std::vector<MemberId> completed_recoveries;
+  };
+
   // Returns 0 unless the lock still awaits its first grant.
   PoolIndex find_pending_lock(LockId id) const;
   bool is_by_handler(PoolIndex lock) const {
@@ -47,7 +63,7 @@ class Adopter {
   LockTable& table_ = requester_.get_table();
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   std::vector<MemberId> running_recoveries_;
-  MemberId last_listed_member_ = MemberId::none;
+  std::map<LockspaceId, HandlerState> handlers_;
   bool is_record_full_ = false;
   std::uint64_t handler_request_count_ = 0;
   std::deque<LockId> handler_requests_;  // The latest ones, from the oldest that may be pending.

@@ -135,7 +135,7 @@ void DepartureRecovery::start_recoveries() {
     // A member with a handler may have joined after a member without one made its claim.
     if (needs_recovery_handler(departure) && (context_.view.nodes_with_recovery_handler &
                                               get_node_bit(context_.get_local_node())) != 0) {
-      running_recoveries_.push_back(departure.member);
+      roles_.adopter.record_recovery_start(departure.member);
       context_.emit_node_event(EventType::recovery_requested, departure.member);
     } else {
       completed_recoveries_.try_emplace(departure.member);

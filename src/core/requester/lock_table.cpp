@@ -44,6 +44,10 @@ void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolInde
   set_transaction(lock, transaction);
   if (transaction != 0) {
     transactions_.add_lock(lock);
+  } else {
+    // The record may be that of an earlier reservation.
+    transactions_.wrap_counts_.exchange_element(
+        lock, (last_generation_ - record.generation) / (kMaxGeneration + 1));
   }
 }
 
@@ -139,6 +143,7 @@ void LockTable::destroy_lock(LockIndex lock) {
     extensions_.free(record.queue_or_extension);
   }
   name_index_.remove_lock(lock);
+  transactions_.wrap_counts_.exchange_element(lock, 0);
   names_.clear(record.name);
   ranges_.set_range(lock, {});
   locks_.free(lock);
@@ -379,6 +384,7 @@ void LockTable::trim_memory(TrimBudget& budget) {
   extensions_.trim_memory(budget);
   requests_.trim_memory(budget);
   transactions_.records_.trim_memory(budget);
+  transactions_.wrap_counts_.trim_memory(budget);
   transactions_.name_index_.trim_memory(budget);
   name_index_.trim_memory(budget);
   wait_index_.trim_memory(budget);

@@ -22,7 +22,7 @@ class LockTable {
   LockTable(const NodeContext& context, const RequesterSeeds& seeds)
       : context_(context),
         transactions_(context, locks_, ranges_, seeds),
-        last_generation_(seeds.generation) {}
+        last_generation_(seeds.generation & kMaxGeneration) {}
 
   // Returns a lock that the node owns.
   LockIndex create_lock(std::string_view name, RangeView range = {});
@@ -269,7 +269,7 @@ class LockTable {
   WaitIndex wait_index_{locks_, requests_, transactions_};
   IndexList<RequestRecord> unqueued_requests_;
   std::uint64_t last_request_number_ = 0;
-  std::uint32_t last_generation_;
+  std::uint64_t last_generation_;  // A record has only its low bits.
   std::array<LockspaceUsage, kMaxLockspaceCount> usages_;
 };
 

@@ -49,11 +49,14 @@ std::uint64_t PersistentLockPublisher::publish_grant(PoolIndex lock, ReplyHandle
   return link_.send_request(std::move(request), std::move(handle_reply));
 }
 
+// The group is new, since the handle's group may still have the locks that it has orphaned.
 void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
                                               std::span<const PoolIndex> locks,
                                               ReplyHandler handle_reply) {
-  LockChangeRequest request{.group = describe_group(transaction)};
-  request.group->global_id = table_.get_transactions()[transaction].global_id;
+  TransactionRecord& record = table_.get_transactions()[transaction];
+  const StoredId group = issue_id();
+  record.pending_group_number = group.number;
+  LockChangeRequest request{.group = {{group, record.id, record.label, record.global_id}}};
   request.changes.reserve(locks.size());
   for (const PoolIndex lock : locks) {
     request.changes.push_back(raise_mode(lock));
@@ -124,9 +127,12 @@ void PersistentLockPublisher::publish_end(PoolIndex lock, LockChangeType type,
               std::move(handle_reply));
 }
 
-void PersistentLockPublisher::publish_label(PoolIndex transaction, ReplyHandler handle_reply) {
-  link_.send_request(LockChangeRequest{.group = describe_group(transaction)},
-                     std::move(handle_reply));
+void PersistentLockPublisher::publish_label(PoolIndex transaction, std::uint64_t group_number,
+                                            ReplyHandler handle_reply) {
+  const TransactionRecord& record = table_.get_transactions()[transaction];
+  link_.send_request(
+      LockChangeRequest{.group = {{{context_.self, group_number}, record.id, record.label}}},
+      std::move(handle_reply));
 }
 
 void PersistentLockPublisher::send_change(LockChange change, ReplyHandler handle_reply) {
@@ -218,7 +224,7 @@ void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Ad
     ++context_.statistics.orphan_count;
     replaced_locks_.erase(lock);
   } else if (adopted_locks_.contains(lock) &&
-             !context_.observer->is_adoption_unconfirmed(table_[lock].notice_context)) {
+             !context_.observer->is_adoption_awaited(table_[lock].notice_context)) {
     confirm_adoption(lock);
   }
 }

@@ -1,6 +1,7 @@
 // Keeps the lock log informed of this node's persistent locks.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 
 #include "base/page_containers.hpp"
@@ -37,7 +38,18 @@ class PersistentLockPublisher {
   bool must_publish_grant(LockIndex lock) const {
     const RequestRecord& request = table_.get_request(lock);
     return is_request_persistent(lock) && request.purpose == RequestPurpose::application &&
-           (request.has_lowered_mode || !is_at_least(get_held_mode(lock), request.request.mode));
+           (request.has_lowered_mode || !is_at_least(get_held_mode(lock), request.request.mode) ||
+            (request.needs_acknowledgement && link_.has_pending_change()));
+  }
+  // A provisional lock is persistent only if its unanswered prepare succeeds. So
+  // LockRecord::is_persistent proves nothing about the log, and no request may rely on it.
+  bool is_provisional(LockId lock) const { return provisional_locks_.contains(lock); }
+  void set_provisional(LockId lock, bool is_provisional) {
+    if (is_provisional) {
+      provisional_locks_.insert(lock);
+    } else {
+      provisional_locks_.erase(lock);
+    }
   }
   // Needs an undelivered grant. For a claimed lock, it commits the adoption. Returns the number of
   // the request that `handle_reply` answers.
@@ -58,9 +70,8 @@ class PersistentLockPublisher {
   // Needs a holder, which becomes a former one. `handle_reply` runs once the log no longer needs
   // `lock`. `type` is `release`, `orphan` or `abandon`.
   void publish_end(PoolIndex lock, LockChangeType type, ReplyHandler handle_reply);
-  // Needs a transaction with a group.
-  void publish_label(PoolIndex transaction, ReplyHandler handle_reply);
-  // `locks` must be persistent, and above NL.
+  void publish_label(PoolIndex transaction, std::uint64_t group_number, ReplyHandler handle_reply);
+  // `locks` must be persistent, and above NL. Sets TransactionRecord::pending_group_number.
   void publish_prepare(PoolIndex transaction, std::span<const PoolIndex> locks,
                        ReplyHandler handle_reply);
   // The releases and orphans of `operation` take effect together.
@@ -129,6 +140,7 @@ class PersistentLockPublisher {
   PageHashMap<PoolIndex, ClaimedLock> claims_;
   PageHashMap<PoolIndex, AdoptedLock> adopted_locks_;
   PageHashMap<PoolIndex, Adoption> replaced_locks_;  // Until the guard is granted.
+  boost::unordered_flat_set<LockId> provisional_locks_;
   std::vector<LockId> refused_adopters_;
   bool is_batch_open_ = false;
   std::vector<LockChange> batch_;

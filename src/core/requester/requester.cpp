@@ -35,9 +35,12 @@ Status Requester::remove_persistence(LockId id) {
   if (lock == 0) {
     return make_unknown_lock_error(id);
   }
-  if (!table_.is_prepared(lock)) {
+  if (table_[lock].is_persistent && !table_.is_prepared(lock) &&
+      !link_.get_publisher().is_orphan(lock)) {
     table_.set_persistence(lock, false);
-    link_.get_publisher().update_mode(lock);
+    // An update would cost a queued request its position. The master's flag only prolongs the lock
+    // after a failure of this node.
+    table_[lock].request == 0 ? link_.send_update(lock) : link_.get_publisher().update_mode(lock);
   }
   return {};
 }

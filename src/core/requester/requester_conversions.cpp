@@ -63,7 +63,8 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   }
   grants_.collect_upgrade(lock);
   const HoldResult result{table_.get_lock_id(lock), table_[lock].held_mode};
-  if (table_[lock].has_deferred_down_conversion) {
+  if (table_[lock].has_deferred_down_conversion ||
+      (request.options.persistent && link_.get_publisher().is_provisional(result.lock))) {
     return make_pending_request_error(result.lock);
   }
   const Mode mode = combine_modes(result.prior_mode.value_or(Mode::NL), request.mode);
@@ -91,6 +92,9 @@ Result<HoldResult> Requester::request_at_least(const LockRequest& request) {
   }
   if (options.adopt_orphan) {
     return make_adoption_error();
+  }
+  if (options.persistent && link_.get_publisher().is_provisional(id)) [[unlikely]] {
+    return make_pending_request_error(id);
   }
   grants_.collect_upgrade(lock);
   if (table_[lock].request != 0 &&

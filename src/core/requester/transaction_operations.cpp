@@ -36,17 +36,21 @@ Status TransactionOperations::set_label(TransactionHandle handle, std::string_vi
   transactions_[transaction].label = label;
   const PoolIndex record =
       acknowledgements_.create_record({.acknowledge = true}, target, LockId::none);
-  if (transactions_[transaction].group_number == 0) {
-    acknowledgements_.finish_part(record);
-    return {};
-  }
-  completer_.get_publisher().publish_label(transaction, [this, record](const KeeperReply& reply) {
+  const auto handle_reply = [this, record](const KeeperReply& reply) {
     if (reply.outcome != KeeperOutcome::ok) {
       acknowledgements_.fail_record(record, get_status_code(reply.outcome),
                                     get_retry_cause(reply.outcome));
     }
     acknowledgements_.finish_part(record);
-  });
+  };
+  for (const std::uint64_t group_number :
+       {transactions_[transaction].group_number, transactions_[transaction].pending_group_number}) {
+    if (group_number != 0) {
+      acknowledgements_.add_part(record);
+      completer_.get_publisher().publish_label(transaction, group_number, handle_reply);
+    }
+  }
+  acknowledgements_.finish_part(record);
   return {};
 }
 

@@ -19,25 +19,36 @@ Result<PoolIndex> TransactionPreparer::find_unprepared_transaction(
 }
 
 Status TransactionPreparer::bind_global_id(TransactionHandle handle, std::string_view global_id) {
+  if (const PoolIndex bound = transactions_.find_transaction(handle);
+      bound != 0 && context_.view.lockspaces.remove_tag(global_id).empty() &&
+      std::exchange(transactions_[bound].is_adopting, false)) {
+    return {};
+  }
   const Result<PoolIndex> transaction = find_unprepared_transaction(handle, global_id);
   if (transaction.is_ok()) {
     transactions_[*transaction].global_id = global_id;
+    transactions_[*transaction].is_adopting = true;
   }
   return transaction.get_status();
 }
 
 Result<std::vector<LockId>> TransactionPreparer::list_held_locks(PoolIndex transaction) {
   const TransactionRecord& record = transactions_[transaction];
-  if (record.lock_count > kMaxPreparedLockCount) {
-    return make_argument_error("a prepared transaction has at most {} locks, not {}",
-                               kMaxPreparedLockCount, record.lock_count);
-  }
   if (record.request_count != 0) {
     return make_argument_error("the transaction has a pending request");
   }
   std::vector<PoolIndex> granted_locks;
-  record.granted_locks.visit_all(table_.get_locks(),
-                                 [&](PoolIndex lock) { granted_locks.push_back(lock); });
+  for (PoolIndex lock = record.granted_locks.get_front(); lock != 0;
+       lock = record.granted_locks.get_next(table_.get_locks(), lock)) {
+    if (table_[lock].held_mode == Mode::NL) {
+      continue;
+    }
+    if (granted_locks.size() == kMaxPreparedLockCount) {
+      return make_argument_error("a prepared transaction has at most {} locks above NL",
+                                 kMaxPreparedLockCount);
+    }
+    granted_locks.push_back(lock);
+  }
   std::vector<LockId> locks;
   for (const PoolIndex lock : granted_locks) {
     requester_.get_grants().collect_upgrade(lock);
@@ -75,6 +86,7 @@ Status TransactionPreparer::prepare_transaction(TransactionHandle handle,
         id, table_[lock].held_mode.value_or(Mode::NL), {.persistent = true}, {});
     INTERLOCK_CHECK(status.is_ok(), "a held lock refused its own mode: {}", status.get_message());
     table_.get_request(lock).purpose = RequestPurpose::preparation;
+    publisher_.set_provisional(id, true);
     preparation.converted_locks.push_back(id);
   }
   preparation.pending_conversion_count = preparation.converted_locks.size();
@@ -109,20 +121,28 @@ void TransactionPreparer::publish_locks(TransactionHandle handle) {
     }
     locks.push_back(lock);
   }
-  requester_.get_link().get_publisher().publish_prepare(
-      transaction, locks, [this, handle](const KeeperReply& reply) {
-        finish_preparation(handle, get_status_code(reply.outcome), get_retry_cause(reply.outcome));
-      });
+  publisher_.publish_prepare(transaction, locks, [this, handle](const KeeperReply& reply) {
+    finish_preparation(handle, get_status_code(reply.outcome), get_retry_cause(reply.outcome));
+  });
 }
 
 void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCode status,
                                              RetryCause cause) {
   const Preparation preparation = std::move(preparations_.extract(handle).mapped());
   Acknowledgements& acknowledgements = requester_.get_acknowledgements();
-  if (status != StatusCode::ok) {
-    if (const PoolIndex transaction = transactions_.find_transaction(handle)) {
-      transactions_[transaction].global_id.clear();
+  if (const PoolIndex transaction = transactions_.find_transaction(handle)) {
+    TransactionRecord& record = transactions_[transaction];
+    const std::uint64_t group_number = std::exchange(record.pending_group_number, 0);
+    if (status == StatusCode::ok) {
+      record.group_number = group_number;
+    } else {
+      record.global_id.clear();
     }
+  }
+  for (const LockId id : preparation.converted_locks) {
+    publisher_.set_provisional(id, false);
+  }
+  if (status != StatusCode::ok) {
     for (const LockId id : preparation.converted_locks) {
       static_cast<void>(requester_.remove_persistence(id));  // The lock may have ended.
     }

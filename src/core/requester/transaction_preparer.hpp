@@ -41,6 +41,7 @@ class TransactionPreparer {
   NodeContext& context_;
   Requester& requester_;
   LockTable& table_ = requester_.get_table();
+  PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   TransactionTable& transactions_ = table_.get_transactions();
   std::vector<FinishedConversion>& finished_conversions_ =
       requester_.get_completer().get_finished_conversions();

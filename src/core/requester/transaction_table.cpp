@@ -6,6 +6,7 @@ namespace {
 // A transaction is indexed once it has had more locks than this.
 constexpr std::uint32_t kMaxUnindexedLockCount = 32;
 constexpr std::uint64_t kNonTransactionalLockOrigin = std::uint64_t{1} << 32;
+constexpr int kWrapCountShift = 33;
 
 std::uint64_t compute_index_hash(PoolIndex transaction, std::string_view name, RangeView range) {
   return HashedName(name).hash + (range.is_whole() ? 0 : HashedName(range.get_bytes()).hash) +
@@ -84,7 +85,8 @@ TransactionId TransactionTable::get_owning_transaction_id(PoolIndex lock) const 
   if (record.transaction != 0 && !record.is_attached) {
     return records_[record.transaction].id;
   }
-  return {kNonTransactionalLockOrigin | static_cast<std::uint64_t>(context_.self),
+  return {std::uint64_t{wrap_counts_.get_element(lock)} << kWrapCountShift |
+              kNonTransactionalLockOrigin | static_cast<std::uint64_t>(context_.self),
           make_record_id<std::uint64_t>(locks_, lock)};
 }
 

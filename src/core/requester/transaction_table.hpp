@@ -6,6 +6,7 @@
 #include "base/name.hpp"
 #include "base/range_store.hpp"
 #include "base/segmented_index.hpp"
+#include "base/sparse_array.hpp"
 #include "deadlock/wait_source.hpp"
 #include "protocol/node_context.hpp"
 #include "requester/records.hpp"
@@ -44,6 +45,7 @@ class TransactionTable {
   void prefetch_slot(TransactionHandle handle, std::string_view name) const;
 
   // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
+  // Unlike that, it is never reused, since an orphan keeps it beyond the end of the record.
   TransactionId get_transaction_id(PoolIndex lock) const;
   // The same, but an attached lock has its own ID too.
   TransactionId get_owning_transaction_id(PoolIndex lock) const;
@@ -79,6 +81,8 @@ class TransactionTable {
   const RangeStore& ranges_;
   Pool<TransactionRecord> records_;
   SegmentedIndex name_index_;
+  // Of the locks outside any transaction: how often the generation had wrapped at their creation.
+  SparseArray<std::uint32_t> wrap_counts_;
   std::uint64_t last_sequence_;
   std::uint32_t last_generation_;
 };

@@ -66,7 +66,11 @@ void ClientSession::handle_adoption_listing(std::vector<LockDetails> locks) {
   PendingReply& reply = *reply_;
   if (!reply.adopted_locks.empty()) {
     const Status status = check_adopted_whole(reply.locks, locks);
-    return status.is_ok() ? count_awaited_event(StatusCode::ok) : fail_adoption(status);
+    if (!status.is_ok()) {
+      return fail_adoption(status);
+    }
+    finish_adoption(*transaction_);
+    return count_awaited_event(StatusCode::ok);
   }
   reply.locks = std::move(locks);
   const Status status = join_prepared_transaction(reply);
