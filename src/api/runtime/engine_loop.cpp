@@ -147,7 +147,9 @@ void EngineLoop::record_session_activity(MonotonicTime start_time, MonotonicTime
 
 void EngineLoop::handle_request() {
   if (request_ == Request::abort) {
-    status_ = {NodeState::left, "the join was abandoned"};
+    status_ = {NodeState::left, "the node was destroyed without a leave"};
+  } else if (request_ == Request::cancel_join) {
+    engine_.leave();  // Its entry may be in the record, and the members would take it for a crash.
   } else if (!leave_.run_steps()) {
     status_ = {NodeState::left,
                "disk operations did not drain during leave(); the members will evict this node"};
@@ -234,6 +236,11 @@ void EngineLoop::close() noexcept { driver_.close_connections(); }
 
 void EngineLoop::request_leave() {
   request_ = Request::leave;
+  tasks_.wake_engine();
+}
+
+void EngineLoop::request_join_cancellation() {
+  request_ = Request::cancel_join;
   tasks_.wake_engine();
 }
 

@@ -30,6 +30,8 @@ class EngineLoop {
   void request_leave();
   // Stops the node without recording its departure.
   void request_abort();
+  // A leave at once, for a node that has had no client.
+  void request_join_cancellation();
 
   // For tasks.
   Engine& get_engine() { return engine_; }
@@ -42,7 +44,7 @@ class EngineLoop {
   }
 
  private:
-  enum class Request : std::uint8_t { none, leave, abort };
+  enum class Request : std::uint8_t { none, leave, cancel_join, abort };
 
   // Returns whether there was input, or a timer was due.
   bool run_iteration();

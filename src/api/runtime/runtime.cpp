@@ -184,6 +184,7 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
   if (!runtime->connections_) {
     runtime->start_attach_listener(node->socket_file);
   }
+  runtime->is_open_ = true;
   return runtime;
 } catch (const std::runtime_error& error) {
   return Status(StatusCode::io_error, error.what());
@@ -221,7 +222,7 @@ Runtime::~Runtime() {
   if (connections_) {
     static_cast<void>(connections_->set_process_observer({}));
   }
-  loop_.request_abort();
+  is_open_ ? loop_.request_abort() : loop_.request_join_cancellation();
   if (engine_thread_.joinable()) {
     engine_thread_.join();
   }
@@ -489,14 +490,15 @@ void Runtime::save_seen_disk_state() try {
   const MembershipAgent& membership = loop_.get_engine().get_membership();
   update_seen_disk_state(config_, inspector_.node, [&](SeenDiskState& seen) {
     seen.revision = std::max(seen.revision, membership.get_record_revision());
-    if (membership.get_self() != MemberId::none) {
-      seen.has_left = final_status_.state == NodeState::left;
+    // An abandoned join changes nothing about the run that this process has seen.
+    const bool has_joined = membership.get_self() != MemberId::none;
+    const bool has_left = has_joined && final_status_.state == NodeState::left;
+    if (has_joined) {
+      seen.has_left = has_left;
     }
     if (disk::PositionTracker* positions = inspector_.disk_positions) {
       seen.position = positions->get_position();
-      seen.continuity = final_status_.state == NodeState::left
-                            ? disk::Continuity()
-                            : positions->get_run_gate()->get_continuity();
+      seen.continuity = has_left ? disk::Continuity() : positions->get_run_gate()->get_continuity();
     }
     if (membership.get_record().epoch != 0) {
       seen.record = {membership.get_record_revision(),

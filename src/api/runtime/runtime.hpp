@@ -72,6 +72,7 @@ class Runtime {
   admin::MetricsEndpoint metrics_endpoint_;
   admin::SplitCheck split_check_;
 
+  bool is_open_ = false;  // open() has returned it, so it may have had clients.
   std::mutex join_mutex_;
   std::condition_variable_any join_ended_;
   bool has_join_ended_ = false;

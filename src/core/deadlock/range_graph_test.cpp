@@ -94,8 +94,14 @@ LockIndexSet list_expected_successors(const RangeScenario& scenario, std::size_t
     if (is_ahead) {
       successors.insert(other_index);
     }
-    if (!are_compatible((is_ahead ? other.requested_mode : other.held_mode).value_or(Mode::NL),
-                        request.requested_mode.value_or(Mode::NL))) {
+    const auto blocks_request = [&](std::optional<Mode> mode) {
+      return !are_compatible(mode.value_or(Mode::NL), request.requested_mode.value_or(Mode::NL));
+    };
+    // DL-105: a conversion may be ahead of a new request that does not know it yet.
+    const bool may_be_ahead = other.requested_mode && other.held_mode && !request.held_mode;
+    if (is_ahead ? blocks_request(other.requested_mode)
+                 : blocks_request(other.held_mode) &&
+                       (!may_be_ahead || blocks_request(other.requested_mode))) {
       for (std::size_t awaited = 0; awaited < scenario.size(); ++awaited) {
         if (scenario[awaited].transaction == other.transaction &&
             scenario[awaited].requested_mode) {

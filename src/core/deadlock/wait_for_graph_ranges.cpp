@@ -27,7 +27,8 @@ void WaitForGraph::add_resource_with_ranges(std::span<const QueuedLock> locks) {
 }
 
 // A new request for a range is behind only some of the conversions. So the waiters ahead of it are
-// a list of their own, and it has a list of the conversions behind it, like a conversion.
+// a list of their own, and so are the conversions that it is not yet known to be behind. Such a one
+// may be ahead already, so only what both of its modes exclude is certain.
 void WaitForGraph::add_overlapping_blockers(std::span<const QueuedLock> locks,
                                             RangeIndexSpan requests, RangeIndexSpan blockers,
                                             Mode mode) {
@@ -41,8 +42,13 @@ void WaitForGraph::add_overlapping_blockers(std::span<const QueuedLock> locks,
   const RangeIndexSpan conversions = blockers.first(first_waiter).subspan(first_conversion);
 
   // By request: the number of locks that it waits for in each list.
-  enum List : std::uint8_t { kHoldersAndConversionsAhead, kConversionsBehind, kWaitersAhead };
-  std::vector<std::pair<Vertex, std::array<std::size_t, 3>>> lengths;
+  enum List : std::uint8_t {
+    kHoldersAndConversionsAhead,
+    kConversionsBehind,
+    kLaterConversions,
+    kWaitersAhead
+  };
+  std::vector<std::pair<Vertex, std::array<std::size_t, 4>>> lengths;
   for (const std::uint32_t request : requests) {
     const QueuedLock& lock = locks[request];
     if (lock.effective_mode != mode) {
@@ -52,7 +58,7 @@ void WaitForGraph::add_overlapping_blockers(std::span<const QueuedLock> locks,
     const std::size_t ahead_count = own_begin - blockers.begin();
     if (lock.queue == Queue::converting) {
       lengths.push_back(
-          {lock.index, {ahead_count, first_waiter - (own_end - blockers.begin()), 0}});
+          {lock.index, {ahead_count, first_waiter - (own_end - blockers.begin()), 0, 0}});
       continue;
     }
     const ReportedRange& range = table_.get_range(table_.get_locks()[lock.index]);
@@ -62,20 +68,26 @@ void WaitForGraph::add_overlapping_blockers(std::span<const QueuedLock> locks,
     const std::size_t behind_count =
         conversions.end() - std::ranges::partition_point(conversions, is_ahead);
     lengths.push_back(
-        {lock.index, {first_waiter - behind_count, behind_count, ahead_count - first_waiter}});
+        {lock.index, {first_waiter - behind_count, 0, behind_count, ahead_count - first_waiter}});
   }
 
   std::vector<Vertex> prefixes;  // By length.
-  for (const List list : {kHoldersAndConversionsAhead, kConversionsBehind, kWaitersAhead}) {
+  for (const List list :
+       {kHoldersAndConversionsAhead, kConversionsBehind, kLaterConversions, kWaitersAhead}) {
     prefixes.assign(1, kNoIndex);
     for (const auto& entry : lengths) {
       for (std::size_t index = prefixes.size() - 1; index < entry.second[list]; ++index) {
-        prefixes.push_back(
-            list == kConversionsBehind
-                ? add_blocker_behind(locks[conversions.rbegin()[index]], mode, prefixes.back())
-                : add_blocker_ahead(
-                      locks[blockers[index + (list == kWaitersAhead ? first_waiter : 0)]], mode,
-                      prefixes.back(), /*has_same_range=*/false));
+        if (list == kHoldersAndConversionsAhead || list == kWaitersAhead) {
+          prefixes.push_back(
+              add_blocker_ahead(locks[blockers[index + (list == kWaitersAhead ? first_waiter : 0)]],
+                                mode, prefixes.back(), /*has_same_range=*/false));
+          continue;
+        }
+        const QueuedLock& conversion = locks[conversions.rbegin()[index]];
+        prefixes.push_back(list == kLaterConversions &&
+                                   are_compatible(conversion.effective_mode, mode)
+                               ? prefixes.back()
+                               : add_blocker_behind(conversion, mode, prefixes.back()));
       }
     }
     // A second pass, since the vertices of a list are adjacent.

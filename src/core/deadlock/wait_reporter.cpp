@@ -121,7 +121,8 @@ void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
     cancel_count_ = 0;
     focus_time_ = now;
     covered_change_count_ = context_.source.get_edge_change_count();
-    has_cluster_waits_ = false;
+    // Only this round's later queries set it again, and a late member can delay those too.
+    has_cluster_waits_ &= !query.running_rounds.empty();
   }
   SliceRunner& runner = add_task(now, query.round);
   runner.start_task(report_waits(runner, query));

@@ -69,6 +69,13 @@ void ReportTable::record_report(MemberId sender, std::uint32_t epoch) {
   ++version_;
 }
 
+void ReportTable::record_lapse(MemberId member) {
+  for (Entry& entry : entries_) {
+    entry.has_lapsed = entry.has_lapsed || entry.member == member;
+  }
+  ++version_;
+}
+
 void ReportTable::record_expiry(MemberId member) {
   for (Entry& entry : entries_) {
     entry.is_expired = entry.is_expired || entry.member == member;
@@ -87,6 +94,11 @@ const ReportTable::Entry* ReportTable::find_entry(MemberId member) const {
   const auto entry = std::find_if(entries_.begin(), entries_.end(),
                                   [member](const Entry& other) { return other.member == member; });
   return entry != entries_.end() ? &*entry : nullptr;
+}
+
+bool ReportTable::has_lapsed(MemberId member) const {
+  const Entry* entry = find_entry(member);
+  return entry == nullptr || entry->has_lapsed || entry->is_expired;
 }
 
 bool ReportTable::is_expired(MemberId member) const {

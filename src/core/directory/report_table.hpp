@@ -27,7 +27,10 @@ class ReportTable {
   void install_view(bool has_master_change);
   void record_flush_marker(MemberId sender, std::uint32_t epoch);
   void record_report(MemberId sender, std::uint32_t epoch);
-  // The lease of the departed `member` has expired.
+  // The lease of the departed `member` has expired, but its host awaits a fence agent. It delivers
+  // no further grant, and may still write under the locks that it has.
+  void record_lapse(MemberId member);
+  // The lease of the departed `member` has expired, and it is fenced.
   void record_expiry(MemberId member);
   // See Departure::is_repaired. Must follow record_expiry().
   void record_repair(MemberId member);
@@ -48,7 +51,8 @@ class ReportTable {
 
   // Whether `member` is neither a member nor a departure any more.
   bool is_recovered(MemberId member) const { return find_entry(member) == nullptr; }
-  // These three are also true for a recovered incarnation.
+  // These four are also true for a recovered incarnation.
+  bool has_lapsed(MemberId member) const;  // Also true once it is_expired().
   bool is_expired(MemberId member) const;
   bool is_repaired(MemberId member) const;
   bool has_reported(MemberId member) const;
@@ -67,6 +71,7 @@ class ReportTable {
   struct Entry {
     MemberId member = MemberId::none;
     std::uint32_t report_epoch = 0;
+    bool has_lapsed = false;
     bool is_expired = false;
     bool is_repaired = false;
     std::uint32_t departure_epoch = UINT32_MAX;  // The first in which this node saw it departed.

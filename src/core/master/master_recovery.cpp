@@ -97,6 +97,10 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
                                            .range = message.range});
     }
     finish_operation(resource_index);
+    if (context_.view.protocol_version >= RestoreRefusedMessage::kFirstVersion &&
+        message.route.origin != context_.self) {
+      return context_.send(message.route.origin, RestoreRefusedMessage{message.lock});
+    }
     throw ProtocolError("a restored lock contradicts the queues of its resource");
   }
   if (message.value) {
@@ -205,7 +209,7 @@ void Master::reduce_departed_lock(PoolIndex lock) {
       (!record.is_persistent && reports_.is_repaired(record.owner)) ||
       (is_expired && !is_retained(*record.held_mode, record.is_persistent))) {
     destroy_lock(lock);
-  } else if (is_expired && record.is_revocable) {
+  } else if (record.is_revocable && reports_.has_lapsed(record.owner)) {
     queues_.set_held_mode(heads, lock, *record.held_mode);
     queues_.get_lock(lock).is_upper_bound = true;
   }

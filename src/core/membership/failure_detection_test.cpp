@@ -213,6 +213,29 @@ TEST_P(FailureDetectionTest, LargestOfSmallGroupsWinsBehindRefusingFirewalls) {
   expect_members_within(0xe0, 1450ms);
 }
 
+// NODE-101.
+TEST_P(FailureDetectionTest, FirstLinksThatReturnAfterRefusalsEvictNobody) {
+  form_cluster();
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::refusing);
+  cluster_.run_for(200ms);
+  cluster_.set_links(0x3f, 0x3f, LinkState::open);
+  cluster_.run_for(150ms);
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::open);
+  expect_stable_members(kAllNodes, 0);
+}
+
+TEST_P(FailureDetectionTest, FirstNodeThatRegainsDiskBehindRefusalsEvictsNobody) {
+  form_cluster();
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::refusing);
+  cluster_.nodes_without_disk = kAllNodes;
+  cluster_.run_for(1s);
+  cluster_.nodes_without_disk = 0x7f;
+  cluster_.run_for(1s);
+  cluster_.nodes_without_disk = 0;
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::open);
+  expect_stable_members(kAllNodes, 0);
+}
+
 TEST_P(FailureDetectionTest, OneWayLinkFailureEvictsHigherNode) {
   form_cluster();
   const bool is_upward = GetParam() % 2 == 0;

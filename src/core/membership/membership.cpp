@@ -175,6 +175,12 @@ void MembershipAgent::fail(std::string reason) {
   }
 }
 
+void MembershipAgent::fence_self(std::string reason) {
+  if (!is_stopped()) {
+    stop(MemberState::fenced, std::move(reason));
+  }
+}
+
 void MembershipAgent::finish_departure(MonotonicTime now, MemberId member) {
   if (is_stopped() || !view_.has_departure(member) ||
       std::count(finished_departures_.begin(), finished_departures_.end(), member) != 0) {
@@ -289,6 +295,7 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
   if (request.operation == ControlOperation::write_heartbeat) {
     if (lease_.is_renewal_interrupted(now, timing_.get_outage_threshold())) {
       heartbeats_.record_own_lapse();
+      peers_.record_own_lapse();
     }
     lease_.record_renewal(now, request.send_time);
   } else if (request.operation == ControlOperation::fence) {

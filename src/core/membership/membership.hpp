@@ -105,6 +105,8 @@ class MembershipAgent {
   void leave(MonotonicTime now, bool needs_recovery, bool may_still_write);
   // Enters the state `failed` at once. The other members evict this one.
   void fail(std::string reason);
+  // The same, but a new incarnation may join.
+  void fence_self(std::string reason);
   // Removes the departure of `member` from the record, retrying until it is gone. Idempotent.
   void finish_departure(MonotonicTime now, MemberId member);
   // The same for Departure::is_repaired.

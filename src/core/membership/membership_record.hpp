@@ -30,7 +30,7 @@ enum class DemotionCause : std::uint8_t {
   slow,            // Its answers were repeatedly overdue, or much slower than those of the others.
   recent_failure,  // It joined soon after its eviction.
   drained,
-  pending_takeover,  // It joined while another node was unresponsive or awaited its recovery.
+  pending_takeover,  // It joined or returned while another node was silent or unrecovered.
 };
 
 struct MemberEntry {

@@ -403,4 +403,36 @@ bool undrain_node(MembershipRecord& record, NodeId node, WallTime time) {
   return true;
 }
 
+bool must_keep_shards(const MembershipRecord& record, NodeId node) {
+  const NodeMask directory_nodes =
+      record.get_serving_nodes() & ~record.get_retiring_nodes() & ~record.drained_nodes;
+  return record.needs_recovery() && (directory_nodes & ~get_node_bit(node)) != 0;
+}
+
+bool request_undrain(MembershipRecord& record, NodeId node, WallTime time) {
+  const NodeMask bit = get_node_bit(node);
+  if (!must_keep_shards(record, node)) {
+    return undrain_node(record, node, time);
+  }
+  if ((record.drained_nodes & bit) == 0) {
+    return false;
+  }
+  record.drained_nodes &= ~bit;
+  cancel_retirement(record, node, time);
+  log_operator_event(record, MembershipEventType::undrained, node, time);
+  set_roles(record, bit & ~record.get_serving_nodes(), {.cause = DemotionCause::pending_takeover},
+            MemberId::none, time);
+  return true;
+}
+
+bool cancel_retirement(MembershipRecord& record, NodeId node, WallTime time) {
+  if (!must_keep_shards(record, node) || (record.get_retiring_nodes() & get_node_bit(node)) == 0) {
+    return set_retirement(record, node, false, time);
+  }
+  start_epoch(record);
+  set_roles(record, get_node_bit(node), {.cause = DemotionCause::pending_takeover}, MemberId::none,
+            time);
+  return true;
+}
+
 }  // namespace interlock

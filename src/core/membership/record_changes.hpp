@@ -67,6 +67,14 @@ bool set_retirement(MembershipRecord& record, NodeId node, bool is_retiring, Wal
 // Undoes drain_node(), and promotes `node` whatever the cause of its demotion. Returns whether the
 // record changed.
 bool undrain_node(MembershipRecord& record, NodeId node, WallTime time);
+
+// Shards that move during a recovery stay frozen until its end. So an operator's change of the role
+// of `node` must not move any while this is true.
+bool must_keep_shards(const MembershipRecord& record, NodeId node);
+// These are undrain_node() and the end of a retirement under that rule. The node then stays
+// demoted, like one that has joined, until the members promote it.
+bool request_undrain(MembershipRecord& record, NodeId node, WallTime time);
+bool cancel_retirement(MembershipRecord& record, NodeId node, WallTime time);
 // Makes `version` active in a new epoch, if it is higher and every member supports it. Returns
 // whether the record changed.
 bool raise_protocol_version(MembershipRecord& record, std::uint32_t version);

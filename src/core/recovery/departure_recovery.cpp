@@ -25,6 +25,10 @@ bool DepartureRecovery::expire_departures() {
       roles_.serving.expire_departure(departure.member);
     } else {
       are_all_expired = false;
+      if (!reports_.has_lapsed(departure.member) &&
+          membership_.get_storage_fence(departure.member).lease_expiry <= context_.now) {
+        roles_.serving.record_lapse(departure.member);
+      }
     }
   }
   return are_all_expired;

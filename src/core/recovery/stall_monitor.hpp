@@ -48,8 +48,8 @@ class StallMonitor {
       has_unqueued_slice_ = restorer.fail_unqueued_requests(context_.now - kAnswerTimeout);
     }
     if (overdue_cursor_) {
-      overdue_cursor_ = restorer.fail_stalled_requests(
-          *overdue_cursor_, context_.now - kAnswerTimeout, context_.view.nodes);
+      overdue_cursor_ =
+          restorer.fail_overdue_requests(*overdue_cursor_, context_.now - kAnswerTimeout);
     }
     if (stalled_cursor_) {
       stalled_cursor_ = restorer.fail_stalled_requests(*stalled_cursor_, context_.now - kMinimumAge,

@@ -101,6 +101,8 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
   }
   request.sequence = message.sequence;
   request.first_waiter_sequence = message.first_waiter_sequence;
+  // For a new range lock, that field is the position of a conversion, and usually 0.
+  request.has_final_position = message.first_waiter_sequence != 0 || !message.is_provisional;
   highest_sequence_ = std::max(highest_sequence_, message.sequence);
   // Each conversion may repeat the answer for a range, which must not restart the age of its wait.
   if (request.get_state() == RequestState::queued && !table_.get_range(lock).is_whole()) {

@@ -30,7 +30,8 @@ struct ControlConnection {
 
   NbdChannel channel;
   std::size_t read_size = kInitialReadSize;
-  bool is_witness = false;  // A read at kWitnessOffset is outstanding.
+  bool has_lost_operation = false;  // To a failed connection, since the last successful path check.
+  bool is_witness = false;          // A read at kWitnessOffset is outstanding.
 };
 
 // The connections of one issuer.
@@ -42,6 +43,7 @@ struct IssuerConnections {
   ControlConnection heartbeat_connection;
   ControlConnection record_connection;
   MonotonicTime last_request_time;
+  bool is_checking_path = false;  // See check_heartbeat_path().
 };
 
 // The reply to a request that succeeds, so far, and its recipient.
@@ -50,7 +52,9 @@ struct PendingReply {
   DiskControlClient::ReplyCallback callback;
 };
 
-ControlReply make_failure_reply(std::uint64_t id, const NbdChannel& channel, int error) {
+ControlReply record_failure(std::uint64_t id, ControlConnection& connection, int error) {
+  const NbdChannel& channel = connection.channel;
+  connection.has_lost_operation |= error == disk::kDisconnectedError;
   switch (error) {
     case disk::kFencedError:
       return {id, ControlOutcome::fenced};
@@ -114,18 +118,20 @@ class DiskControlClient::Implementation {
     return channels;
   }
 
-  ControlConnection& select_connection(const ControlRequest& request) {
+  IssuerConnections& get_connections(const ControlRequest& request) {
     IssuerConnections& connections =
         connections_by_issuer_.try_emplace(request.issuer, config_, request.issuer, *positions_)
             .first->second;
     connections.last_request_time = latest_request_time_ = std::chrono::steady_clock::now();
-    const bool is_heartbeat = request.operation == ControlOperation::write_heartbeat ||
-                              request.operation == ControlOperation::read_heartbeats;
-    return is_heartbeat ? connections.heartbeat_connection : connections.record_connection;
+    return connections;
   }
 
   void start_request(const ControlRequest& request, const ReplyCallback& callback) {
-    ControlConnection& connection = select_connection(request);
+    IssuerConnections& connections = get_connections(request);
+    const bool is_heartbeat = request.operation == ControlOperation::write_heartbeat ||
+                              request.operation == ControlOperation::read_heartbeats;
+    ControlConnection& connection =
+        is_heartbeat ? connections.heartbeat_connection : connections.record_connection;
     if (connection.channel.get_command_count() >= kMaxQueuedCommandCount) {
       callback({request.id, ControlOutcome::unavailable, 0,
                 fmt::format("{} disk requests are outstanding", kMaxQueuedCommandCount)});
@@ -140,6 +146,7 @@ class DiskControlClient::Implementation {
                    ? check_path_and_swap_record(connection, request, callback)
                    : swap_record(connection, request, callback);
       case ControlOperation::write_heartbeat:
+        check_heartbeat_path(connections);
         if (!disk::is_observer(request.issuer) && !connection.is_witness) {
           witness_flushes(connection);
         }
@@ -149,6 +156,31 @@ class DiskControlClient::Implementation {
       case ControlOperation::fence:
         return write_value(connection, disk::kFenceOffset, encode(request.target), pending);
     }
+  }
+
+  // A lease states that the node can change the record, which needs full-sized packets. If those
+  // are lost, the heartbeats now wait behind them, and the members evict this node. A disk that is
+  // only slow passes the check.
+  static void check_heartbeat_path(IssuerConnections& connections) {
+    if (!connections.record_connection.has_lost_operation || connections.is_checking_path) {
+      return;
+    }
+    connections.is_checking_path = true;
+    check_path(connections.heartbeat_connection, disk::kHeartbeatOffset, [&connections](int error) {
+      connections.is_checking_path = false;
+      connections.record_connection.has_lost_operation &= error != 0;
+    });
+  }
+
+  // Sends full-sized packets in both directions. The read's reply implies that the write arrived.
+  static void check_path(ControlConnection& connection, std::uint64_t read_offset,
+                         std::function<void(int)> callback) {
+    const auto buffer = std::make_shared<std::vector<std::byte>>(kPathCheckSize);
+    connection.channel.submit(
+        {NbdCommand::Type::write, disk::kDiscardOffset, *buffer, [buffer](int /*error*/) {}});
+    connection.channel.submit(
+        {NbdCommand::Type::read, read_offset, *buffer,
+         [buffer, callback = std::move(callback)](int error) { callback(error); }});
   }
 
   // Each read acknowledges the result of the previous one. The loop outlasts a connection, so a
@@ -177,22 +209,17 @@ class DiskControlClient::Implementation {
                 {{request.id, ControlOutcome::ok, request.revision + 1, request.bytes}, callback});
   }
 
-  // Sends full-sized packets in both directions first. So no node joins or wins a partition through
-  // a path that would carry its heartbeats but not its data. The read's reply implies that the
-  // write arrived.
+  // So no node joins or wins a partition through a path that would carry its heartbeats but not its
+  // data.
   void check_path_and_swap_record(ControlConnection& connection, const ControlRequest& request,
                                   const ReplyCallback& callback) {
-    const auto buffer = std::make_shared<std::vector<std::byte>>(kPathCheckSize);
-    const auto complete = [this, &connection, buffer, request, callback](int error) {
+    check_path(connection, disk::kRecordOffset, [this, &connection, request, callback](int error) {
       if (error == 0) {
         swap_record(connection, request, callback);
       } else {
-        callback(make_failure_reply(request.id, connection.channel, error));
+        callback(record_failure(request.id, connection, error));
       }
-    };
-    connection.channel.submit(
-        {NbdCommand::Type::write, disk::kDiscardOffset, *buffer, [buffer](int /*error*/) {}});
-    connection.channel.submit({NbdCommand::Type::read, disk::kRecordOffset, *buffer, complete});
+    });
   }
 
   // Delivers `pending` if the write succeeds.
@@ -204,9 +231,8 @@ class DiskControlClient::Implementation {
         read_value(connection, offset,
                    {{pending.reply.id, ControlOutcome::mismatch}, pending.callback});
       } else {
-        pending.callback(error == 0
-                             ? pending.reply
-                             : make_failure_reply(pending.reply.id, connection.channel, error));
+        pending.callback(error == 0 ? pending.reply
+                                    : record_failure(pending.reply.id, connection, error));
       }
     };
     connection.channel.submit(
@@ -221,7 +247,7 @@ class DiskControlClient::Implementation {
       if (error == 0) {
         finish_read(connection, offset, *buffer, pending);
       } else {
-        pending.callback(make_failure_reply(pending.reply.id, connection.channel, error));
+        pending.callback(record_failure(pending.reply.id, connection, error));
       }
     };
     connection.channel.submit(

@@ -13,6 +13,7 @@ namespace {
 using namespace admin;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kRecoveryPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kHandoverQueryTimeout = std::chrono::seconds(1);
 
 struct DrainOptions : RecordChangeOptions {
@@ -21,6 +22,11 @@ struct DrainOptions : RecordChangeOptions {
 
 bool is_last_undrained_member(const MembershipRecord& record, NodeId node) {
   return (record.get_member_nodes() & ~record.drained_nodes) == get_node_bit(node);
+}
+
+bool must_postpone_drain(const MembershipRecord& record, NodeId node) {
+  return must_keep_shards(record, node) &&
+         (record.make_view().get_directory_nodes() & get_node_bit(node)) != 0;
 }
 
 // Returns once `node` has stopped retiring, does not answer, or has handed nothing over for
@@ -75,6 +81,9 @@ std::string format_drain(const Json& report) {
   std::string text;
   if (report["is_drained"] == true) {
     text = fmt::format("Node {0} is drained until `interlock undrain {0}`.\n", node);
+  } else if (report["is_promotion_pending"] == true) {
+    text =
+        fmt::format("Node {} is not drained, and stays demoted until the recovery ends.\n", node);
   } else if (report["is_changed"] == true) {
     text = fmt::format("Node {} is no longer drained or demoted.\n", node);
   } else {
@@ -92,13 +101,26 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
   const NodeId node = options.node.value_or(0);
   RecordClient disk(client.get_config(), options.get_timeout());
   bool is_changed = false;
-  Result<MembershipRecord> record =
-      change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
-        is_changed = is_drained ? !is_last_undrained_member(current, node) &&
-                                      begin_drain(current, node, time)
-                                : undrain_node(current, node, time);
-        return is_changed;
-      });
+  const auto change_role = [&](MembershipRecord& current, WallTime time) {
+    is_changed = is_drained
+                     ? !is_last_undrained_member(current, node) &&
+                           !must_postpone_drain(current, node) && begin_drain(current, node, time)
+                     : request_undrain(current, node, time);
+    return is_changed;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + options.get_timeout();
+  Result<MembershipRecord> record = change_node(disk, client.get_config(), node, change_role);
+  while (record.is_ok() && is_drained && must_postpone_drain(*record, node)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return report_status(
+          {StatusCode::conflict,
+           fmt::format("node {} cannot be drained during a recovery, since its names would be "
+                       "blocked until that ends; `interlock status` shows what it waits for",
+                       node)});
+    }
+    std::this_thread::sleep_for(kRecoveryPollInterval);
+    record = change_node(disk, client.get_config(), node, change_role);
+  }
   if (!record.is_ok()) {
     return report_status(record.get_status());
   }
@@ -129,6 +151,7 @@ int run_drain(const DrainOptions& options, ClusterClient& client, bool is_draine
                {{"node", node},
                 {"is_drained", is_drained},
                 {"is_changed", is_changed},
+                {"is_promotion_pending", !is_drained && record->make_view().is_demoted(node)},
                 {"is_safely_stored", *has_copy},
                 {"epoch", record->epoch},
                 {"awaited_nodes", list_nodes(awaited_nodes)}},

@@ -186,7 +186,7 @@ int run_unquiesce(const RecordChangeOptions& options, admin::ClusterClient& clie
   const Result<MembershipRecord> record =
       change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
         return (current.drained_nodes & get_node_bit(node)) == 0 &&
-               set_retirement(current, node, false, time);
+               cancel_retirement(current, node, time);
       });
   Status status = record.get_status();
   if (record.is_ok() && can_quiesce(record->find_member(node))) {

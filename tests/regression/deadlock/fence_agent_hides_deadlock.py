@@ -1,4 +1,4 @@
-# case: DL-101 @race
+# case: DL-101
 """A deadlock among healthy nodes is not broken until the fence agent of a crashed node has ended.
 
 Node 2 has used `table` in CW, and has only an idle delegation left when it crashes. Its fence agent

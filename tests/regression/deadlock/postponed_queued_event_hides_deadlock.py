@@ -1,4 +1,5 @@
-# case: DL-102 @race
+# case: DL-102
+# case: DL-106 --pause @race
 """Two Python clients that lock in opposite orders get no DeadlockError while a fence agent runs.
 
 Node 2 masters two rows, and has a CR lock on each when it crashes. Its fence agent takes 12 s. Two

@@ -1,4 +1,4 @@
-# case: LOCK-14 @race
+# case: LOCK-14
 """In a long recovery, `acquire_all` cannot wait for a healthy holder for more than 0.75 s.
 
 Node 2 crashes, and its recovery stays pending for over 7.5 s. A healthy session then holds

@@ -1,5 +1,5 @@
-# case: LOCK-5 @race
-# case: LOCK-5 --drain @race
+# case: LOCK-5
+# case: LOCK-5 --drain
 """`unquiesce`, `drain` or `undrain` during a recovery blocks names that the failed node never used.
 
 Node 4 crashes without any lock, and its recovery waits for a handler. Every name is granted. The

@@ -1,4 +1,4 @@
-# case: NODE-102 @race
+# case: NODE-102
 """An evicted node that cannot rejoin within 30 s then waits for every configured node, so it never
 resumes the cluster after the last member has crashed.
 

@@ -1,4 +1,4 @@
-# case: NODE-103 @race
+# case: NODE-103
 """A node that gets SIGTERM while its join is being committed exits with 0 but does not leave, so
 the members evict it as crashed, and its fence agent reboots the host.
 

@@ -1,4 +1,4 @@
-# case: REC-101 @race
+# case: REC-101
 """The oldest member cannot send large packets to the disk, and keeps its lease. After another
 node's crash, the recovery never ends, and nobody evicts that member.
 

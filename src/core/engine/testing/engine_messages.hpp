@@ -34,6 +34,7 @@ using EngineMessages = boost::mp11::mp_list<
     deadlock::ConfirmationQuery, deadlock::ConfirmationReport, deadlock::CancelCommand,
     deadlock::CancelReport, deadlock::OmittedWaitQuery, deadlock::TermNotice,
     deadlock::ResolverProbe, deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
-    deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery>;
+    deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery,
+    RestoreRefusedMessage>;
 
 }  // namespace interlock
