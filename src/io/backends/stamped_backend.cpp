@@ -9,8 +9,8 @@ namespace {
 // A durable write is a write and then a flush, and the next stamp is that flush.
 class StampedDevice final : public shared_storage::DataDevice {
  public:
-  StampedDevice(std::unique_ptr<DataDevice> device, Stamper& stamper)
-      : device_(std::move(device)), stamper_(stamper) {}
+  StampedDevice(std::unique_ptr<DataDevice> device, Stamper& stamper, const StorageMonitor* monitor)
+      : device_(std::move(device)), stamper_(stamper), monitor_(monitor) {}
   ~StampedDevice() override {
     is_closing_ = true;
     stamper_.abandon_flushes(this);  // It waits for a callback that may still use device_.
@@ -43,7 +43,9 @@ class StampedDevice final : public shared_storage::DataDevice {
     return is_closing_ ? make_closed_status() : stamper_.submit_flush(this, std::move(callback));
   }
 
-  bool is_stalled() const override { return device_->is_stalled(); }
+  bool is_stalled() const override {
+    return device_->is_stalled() || (monitor_ != nullptr && monitor_->is_isolated());
+  }
   Duration get_oldest_operation_age() const override {
     return std::max(device_->get_oldest_operation_age(), stamper_.get_oldest_flush_age());
   }
@@ -54,6 +56,7 @@ class StampedDevice final : public shared_storage::DataDevice {
 
   std::unique_ptr<DataDevice> device_;
   Stamper& stamper_;
+  const StorageMonitor* const monitor_;  // May be null.
   std::atomic<bool> is_closing_ = false;
 };
 
@@ -64,10 +67,17 @@ StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
     : lease_period_(config.timing.lease_period),
       store_(open_data_store(config)),
       voters_(voter::open_quorum_arbiter(config)),
-      stamper_(config, node, *store_, *voters_, std::move(report_admission)) {}
+      stamper_(config, node, *store_, *voters_, std::move(report_admission)) {
+  if (config.disk.backend == DiskBackend::san) {
+    monitor_.emplace(config, node, stamper_, *voters_);
+  }
+}
 
 // The callbacks of the voters use the store, and those of both use the stamper.
 StampedBackend::~StampedBackend() {
+  if (monitor_) {
+    monitor_->stop_probes();
+  }
   stamper_.stop_thread();
   voters_.reset();
   store_.reset();
@@ -75,7 +85,8 @@ StampedBackend::~StampedBackend() {
 
 std::unique_ptr<shared_storage::DataDevice> StampedBackend::open_device(shared_storage::Area area,
                                                                         MemberId member) {
-  return std::make_unique<StampedDevice>(store_->open_device(area, member), stamper_);
+  return std::make_unique<StampedDevice>(store_->open_device(area, member), stamper_,
+                                         monitor_ ? &*monitor_ : nullptr);
 }
 
 void StampedBackend::submit_request(ControlRequest request, ReplyCallback callback) {

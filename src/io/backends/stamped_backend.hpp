@@ -2,6 +2,7 @@
 #pragma once
 
 #include "backends/stamper.hpp"
+#include "backends/storage_monitor.hpp"
 #include "shared_storage/storage_backend.hpp"
 
 namespace interlock::backends {
@@ -38,6 +39,7 @@ class StampedBackend final : public shared_storage::StorageBackend,
   std::unique_ptr<shared_storage::DataStore> store_;
   std::unique_ptr<voter::QuorumArbiter> voters_;
   Stamper stamper_;
+  std::optional<StorageMonitor> monitor_;  // With DiskBackend::san.
 };
 
 }  // namespace interlock::backends

@@ -1,4 +1,4 @@
-# case: DISK-116 @race
+# case: DISK-116
 """D7: with `san`, a node that alone has lost the LUN is never evicted.
 
 The oldest of three members keeps the lock log, and has a loop device of its own on the LUN's file.
