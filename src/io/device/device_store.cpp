@@ -10,6 +10,7 @@
 
 #include "base/text.hpp"
 #include "device/file_device.hpp"
+#include "device/uninherited_descriptor.hpp"
 #include "posix/system_call.hpp"
 
 namespace interlock::device {
@@ -26,11 +27,14 @@ posix::FileDescriptor open_or_throw(const ClusterConfig& config) {
   return *std::move(file);
 }
 
-// Keeps the nodes of this host on one copy of the file. Each holds a lock on the file's directory,
-// at an offset that consists of a hash of the file's name and of its inode number.
-posix::FileDescriptor claim_file_copy(const std::filesystem::path& path, int descriptor) {
-  posix::FileDescriptor directory(posix::check_result(
-      ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open"));
+posix::FileDescriptor open_path(const std::filesystem::path& path, int flags) {
+  return posix::FileDescriptor(
+      posix::check_result(::open(path.c_str(), flags | O_CLOEXEC), "open"));
+}
+
+// Keeps the nodes of this host on one copy of the file. Each holds a lock on the file's
+// `directory`, at an offset that consists of a hash of the file's name and of its inode number.
+void claim_file_copy(const std::filesystem::path& path, int descriptor, int directory) {
   struct stat attributes {};
   posix::check_result(::fstat(descriptor, &attributes), "fstat");
   constexpr off_t kInodeRangeSize = off_t{1} << 40;
@@ -44,7 +48,7 @@ posix::FileDescriptor claim_file_copy(const std::filesystem::path& path, int des
     range.l_type = type;
     range.l_start = begin;
     range.l_len = end - begin;
-    posix::check_result(::fcntl(directory.get(), command, &range), "fcntl");
+    posix::check_result(::fcntl(directory, command, &range), "fcntl");
     return range.l_type;
   };
   run_lock_command(F_OFD_SETLK, F_RDLCK, own_offset, own_offset + 1);
@@ -55,23 +59,31 @@ posix::FileDescriptor claim_file_copy(const std::filesystem::path& path, int des
         "Put that file back, or stop every node",
         escape_bytes(path.native())));
   }
-  return directory;
 }
 
-// Only the constructor reads the header, since a node's engine thread calls open_device().
+// Only the constructor reads the header or opens a path, since a node's engine thread calls
+// open_device(), and the process may have changed its root directory or its user by then.
 class DeviceStore final : public shared_storage::DataStore {
  public:
   explicit DeviceStore(const ClusterConfig& config)
       : config_(config), file_(open_or_throw(config)) {
     if (config.disk.backend == DiskBackend::local) {
-      copy_claim_ = claim_file_copy(config.disk.device_file, file_.get());
-      fence_.emplace(open_or_throw(config));
+      const std::filesystem::path& path = config.disk.device_file;
+      copy_claim_.emplace(
+          [&path] { return open_path(path.parent_path(), O_RDONLY | O_DIRECTORY); });
+      claim_file_copy(path, file_.get(), copy_claim_->get());
+      fence_.emplace(reopen_file());
+      for (std::optional<UninheritedDescriptor>& file : area_files_) {
+        file.emplace([this] { return reopen_file(); });
+      }
     }
   }
 
   std::unique_ptr<shared_storage::DataDevice> open_device(shared_storage::Area area,
                                                           MemberId member) override {
-    return std::make_unique<FileDevice>(config_, reopen_file(), fence_ ? &*fence_ : nullptr, area,
+    const int descriptor =
+        fence_ ? area_files_.at(static_cast<std::size_t>(area))->get() : file_.get();
+    return std::make_unique<FileDevice>(config_, descriptor, fence_ ? &*fence_ : nullptr, area,
                                         member);
   }
 
@@ -85,17 +97,15 @@ class DeviceStore final : public shared_storage::DataStore {
   }
 
  private:
-  // Each local device needs an open file description of its own for its lock.
   posix::FileDescriptor reopen_file() const {
-    const int descriptor =
-        fence_ ? ::open(fmt::format("/proc/self/fd/{}", file_.get()).c_str(), O_RDWR | O_CLOEXEC)
-               : ::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0);
-    return posix::FileDescriptor(posix::check_result(descriptor, "open"));
+    return open_path(fmt::format("/proc/self/fd/{}", file_.get()), O_RDWR);
   }
 
   const ClusterConfig config_;
   const posix::FileDescriptor file_;
-  posix::FileDescriptor copy_claim_;
+  std::optional<UninheritedDescriptor> copy_claim_;
+  // By Area. Each local device needs an open file description of its own for its lock.
+  std::array<std::optional<UninheritedDescriptor>, 3> area_files_;
   std::optional<LocalFence> fence_;
 };
 

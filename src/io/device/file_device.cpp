@@ -9,6 +9,7 @@
 
 #include "base/retry_cause.hpp"
 #include "base/status_macros.hpp"
+#include "posix/file_allocation.hpp"
 #include "posix/files.hpp"
 #include "posix/signals.hpp"
 #include "protocol/validation.hpp"
@@ -37,10 +38,10 @@ int write_through_cache(int descriptor, std::uint64_t offset, std::span<char> bu
 
 }  // namespace
 
-FileDevice::FileDevice(const ClusterConfig& config, posix::FileDescriptor file,
-                       const LocalFence* fence, shared_storage::Area area, MemberId member)
+FileDevice::FileDevice(const ClusterConfig& config, int descriptor, const LocalFence* fence,
+                       shared_storage::Area area, MemberId member)
     : path_(config.disk.device_file),
-      file_(std::move(file)),
+      descriptor_(descriptor),
       fence_(fence),
       member_(member),
       area_(area),
@@ -172,7 +173,7 @@ void FileDevice::run_flushes() {
     }
     const auto last = std::prev(operations.end());
     lock.unlock();
-    if (status.is_ok() && ::fdatasync(file_.get()) != 0) {
+    if (status.is_ok() && ::fdatasync(descriptor_) != 0) {
       status = posix::make_file_error("flush", path_);
     }
     std::list<Operation> flushed;
@@ -189,24 +190,43 @@ void FileDevice::run_flushes() {
   }
 }
 
-Status FileDevice::transfer_with_fence(const Operation& operation) const {
+Status FileDevice::transfer_with_fence(const Operation& operation) {
   const bool is_write = !operation.written_bytes.empty();
   if (is_write && !operation.is_from_owner && has_owner_signature()) {
     return make_owned_disk_error();
   }
   const bool needs_lock = is_write && fence_ != nullptr;
-  int error = needs_lock ? LocalFence::set_writer_lock(file_.get(), member_, true) : 0;
+  int error = needs_lock ? allocate_log_chunks(operation) : 0;
+  if (error == 0 && needs_lock) {
+    error = LocalFence::set_writer_lock(descriptor_, member_, true);
+  }
   const bool is_fenced = fence_ != nullptr && fence_->is_fenced(member_);
   if (error == 0 && !is_fenced) {
     error = transfer_bytes(operation);
   }
   if (needs_lock) {
-    LocalFence::set_writer_lock(file_.get(), member_, false);
+    LocalFence::set_writer_lock(descriptor_, member_, false);
   }
-  if (is_fenced) {
+  // A fence does not wait for a read, which may then have returned a successor's bytes.
+  if (is_fenced || (!is_write && fence_ != nullptr && fence_->is_fenced(member_))) {
     return make_fenced_status();
   }
   return error == 0 ? Status() : posix::make_file_error(is_write ? "write" : "read", path_, error);
+}
+
+int FileDevice::allocate_log_chunks(const Operation& operation) {
+  if (area_ != shared_storage::Area::log) {
+    return 0;
+  }
+  while (const auto chunk =
+             log_allocation_.find_missing_chunk(operation.offset, operation.written_bytes.size())) {
+    if (const int error =
+            posix::allocate_range(descriptor_, kLogAreaOffset + chunk->offset, chunk->size)) {
+      return error;
+    }
+    log_allocation_.add_chunk(*chunk);
+  }
+  return 0;
 }
 
 int FileDevice::transfer_bytes(const Operation& operation) const {
@@ -216,22 +236,22 @@ int FileDevice::transfer_bytes(const Operation& operation) const {
   const std::string_view bytes(reinterpret_cast<const char*>(operation.written_bytes.data()),
                                operation.written_bytes.size());
   if (fence_ != nullptr) {
-    return bytes.empty() ? posix::read_range(file_.get(), offset, buffer)
-                         : posix::write_range(file_.get(), offset, bytes);
+    return bytes.empty() ? posix::read_range(descriptor_, offset, buffer)
+                         : posix::write_range(descriptor_, offset, bytes);
   }
   std::vector<AlignedBlock> blocks((buffer.size() + bytes.size()) / kLogBlockSize);
   char* aligned = reinterpret_cast<char*>(blocks.data());
   if (!bytes.empty()) {
-    return write_through_cache(file_.get(), offset, {aligned, bytes.size()}, bytes);
+    return write_through_cache(descriptor_, offset, {aligned, bytes.size()}, bytes);
   }
-  const int error = posix::read_range(file_.get(), offset, {aligned, buffer.size()});
+  const int error = posix::read_range(descriptor_, offset, {aligned, buffer.size()});
   std::copy_n(aligned, buffer.size(), buffer.begin());
   return error;
 }
 
 bool FileDevice::has_owner_signature() const {
   auto signature = shared_storage::kOwnerSignature;
-  return posix::read_range(file_.get(), kDataAreaOffset, signature) == 0 &&
+  return posix::read_range(descriptor_, kDataAreaOffset, signature) == 0 &&
          signature == shared_storage::kOwnerSignature;
 }
 

@@ -8,6 +8,7 @@
 
 #include "device/device_file.hpp"
 #include "device/local_fence.hpp"
+#include "shared_storage/log_allocation.hpp"
 
 namespace interlock::device {
 
@@ -15,9 +16,9 @@ namespace interlock::device {
 // destructor waits for the system calls that are in progress.
 class FileDevice final : public shared_storage::DataDevice {
  public:
-  // `fence` is null with DiskBackend::san, whose ranges are multiples of kLogBlockSize. Throws
-  // std::system_error.
-  FileDevice(const ClusterConfig& config, posix::FileDescriptor file, const LocalFence* fence,
+  // `fence` is null with DiskBackend::san, whose ranges are multiples of kLogBlockSize. It and
+  // `descriptor` outlive the device. Throws std::system_error.
+  FileDevice(const ClusterConfig& config, int descriptor, const LocalFence* fence,
              shared_storage::Area area, MemberId member);
   ~FileDevice() override;
 
@@ -26,7 +27,7 @@ class FileDevice final : public shared_storage::DataDevice {
   Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable,
                CompletionCallback callback) override;
   Status flush(CompletionCallback callback) override;
-  // The kernel does not tell an unreachable device from a slow one.
+  // The kernel does not tell an unreachable device from a slow one. See StorageMonitor.
   bool is_stalled() const override { return false; }
   Duration get_oldest_operation_age() const override;
 
@@ -52,16 +53,18 @@ class FileDevice final : public shared_storage::DataDevice {
   void stop_threads();
   void run_transfers();
   void run_flushes();
-  Status transfer_with_fence(const Operation& operation) const;
+  Status transfer_with_fence(const Operation& operation);
+  int allocate_log_chunks(const Operation& operation);
   int transfer_bytes(const Operation& operation) const;
   bool has_owner_signature() const;
 
   const std::filesystem::path path_;
-  const posix::FileDescriptor file_;
+  const int descriptor_;
   const LocalFence* const fence_;
   const MemberId member_;
   const shared_storage::Area area_;
   const std::uint64_t area_size_;
+  shared_storage::LogAllocation log_allocation_;
   mutable std::mutex mutex_;
   bool is_stopping_ = false;
   Stage transfers_;

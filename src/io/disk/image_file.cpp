@@ -2,10 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/fiemap.h>
-#include <linux/fs.h>
 #include <sys/file.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -14,6 +11,7 @@
 
 #include "base/check.hpp"
 #include "base/text.hpp"
+#include "posix/file_allocation.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::disk {
@@ -156,10 +154,12 @@ int ImageFile::resize_file(std::uint64_t data_size) {
   if (error != 0) {
     return error;
   }
-  // In a copied image, the metadata area may have holes or shared blocks. The service must also
-  // start on a full file system, so errors are ignored.
+  // In a copied image, the metadata area and the log's slots may have holes or shared blocks. The
+  // service must also start on a full file system, so errors are ignored.
   for (const int mode : {0, FALLOC_FL_UNSHARE_RANGE}) {
     ::fallocate(file_.get(), mode, 0, kDataOffset);
+    ::fallocate(file_.get(), mode, static_cast<off_t>(kDataOffset + metadata_.log.offset),
+                static_cast<off_t>(metadata_.log.slot_count * kLogSlotSize));
   }
   return 0;
 }
@@ -284,24 +284,6 @@ int ImageFile::synchronize_log(std::uint64_t offset, std::uint64_t end_offset) {
   return error != 0 ? error : synchronize_range(log_file_.get(), 0, kDataOffset);
 }
 
-// Returns whether an overwrite of the range needs no new block.
-bool ImageFile::is_allocated(std::uint64_t offset, std::uint64_t size) const {
-  for (const std::uint64_t end = offset + size; offset < end;) {
-    alignas(fiemap) std::array<char, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
-    auto* const request = reinterpret_cast<fiemap*>(buffer.data());
-    request->fm_start = offset;
-    request->fm_length = end - offset;
-    request->fm_extent_count = 1;
-    const fiemap_extent* const extent = request->fm_extents;
-    if (::ioctl(file_.get(), FS_IOC_FIEMAP, request) != 0 || request->fm_mapped_extents == 0 ||
-        extent->fe_logical > offset || (extent->fe_flags & FIEMAP_EXTENT_SHARED) != 0) {
-      return false;
-    }
-    offset = extent->fe_logical + extent->fe_length;
-  }
-  return true;
-}
-
 // On ext4, even a fallocate() that changes nothing makes the next fdatasync() commit the journal.
 int ImageFile::allocate_range(std::uint64_t offset, std::uint64_t size) {
   const std::uint64_t end_page = (offset + size + kPageSize - 1) / kPageSize;
@@ -310,13 +292,8 @@ int ImageFile::allocate_range(std::uint64_t offset, std::uint64_t size) {
     ++page;
   }
   if (page < end_page &&
-      ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(page * kPageSize),
-                  static_cast<off_t>((end_page - page) * kPageSize)) != 0 &&
-      errno != EOPNOTSUPP) {
-    // XFS needs free space even for a range that is allocated.
-    if (const int error = errno; !is_allocated(offset, size)) {
-      return error;
-    }
+      posix::allocate_range(file_.get(), page * kPageSize, (end_page - page) * kPageSize) != 0) {
+    return posix::allocate_range(file_.get(), offset, size);  // A block may be less than a page.
   }
   for (; page < end_page; ++page) {
     allocated_pages_[page % allocated_pages_.size()] = page;

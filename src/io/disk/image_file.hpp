@@ -62,7 +62,6 @@ class ImageFile {
   int truncate_body(std::uint64_t size);
   int move_log(std::uint64_t minimum_offset);
   int erase_previous_log();
-  bool is_allocated(std::uint64_t offset, std::uint64_t size) const;
   int allocate_range(std::uint64_t offset, std::uint64_t size);
 
   posix::FileDescriptor file_;

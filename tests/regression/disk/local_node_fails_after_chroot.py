@@ -1,4 +1,4 @@
-# case: DISK-120 @race
+# case: DISK-120
 """With `local`, an embedded node that has called chroot() fails when it first needs the lock log.
 
 docs/reference/embedding.md: "The process may call `chroot` after `Node::open`. The new root needs

@@ -1,4 +1,4 @@
-# case: DISK-115 @race
+# case: DISK-115
 """D17: after "Move the disk", prepared transactions cannot end on a full file system.
 
 The runbook copies the image with `rsync -aS`, which turns the lock log's reserved space into holes.
