@@ -1,7 +1,8 @@
 interlock_add_component(rbd SOURCES module_loader.cpp
                         LIBRARIES interlock_config interlock_shared_storage ${CMAKE_DL_LIBS})
 target_compile_definitions(interlock_rbd PRIVATE INTERLOCK_RELEASE="${PROJECT_VERSION}")
-interlock_add_test(rbd SOURCES ceph_address_test.cpp LIBRARIES interlock_rbd)
+interlock_add_test(rbd SOURCES ceph_address_test.cpp crush_rule.cpp crush_rule_test.cpp
+                   LIBRARIES interlock_rbd nlohmann_json::nlohmann_json)
 
 if(NOT INTERLOCK_BUILD_RBD AND NOT INTERLOCK_BUILD_TESTS)
   return()
@@ -9,9 +10,9 @@ endif()
 
 find_library(rados_library rados REQUIRED)
 find_library(rbd_library rbd REQUIRED)
-add_library(interlock_rbd_module MODULE ceph_connection.cpp io_queue.cpp module.cpp rbd_image.cpp
-                                        rbd_snapshot.cpp rbd_store.cpp snapshot_participant.cpp
-                                        writer_registry.cpp)
+add_library(interlock_rbd_module MODULE
+  ceph_connection.cpp client_list.cpp crush_rule.cpp io_queue.cpp module.cpp rbd_image.cpp
+  rbd_snapshot.cpp rbd_store.cpp snapshot_participant.cpp writer_registry.cpp)
 target_link_libraries(interlock_rbd_module PRIVATE interlock_config interlock_lock_log
                       interlock_shared_storage nlohmann_json::nlohmann_json ${rados_library}
                       ${rbd_library} Threads::Threads)

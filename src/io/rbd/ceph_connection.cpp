@@ -8,6 +8,7 @@
 
 #include "base/text.hpp"
 #include "rbd/ceph_address.hpp"
+#include "rbd/crush_rule.hpp"
 
 namespace interlock::rbd {
 namespace {
@@ -17,14 +18,6 @@ constexpr int kMinPoolSize = 3;
 constexpr int kMinWriteSize = 2;
 // Ceph's default is an hour, which a paused process can outlast.
 constexpr double kBlocklistSeconds = 10.0 * 365 * 24 * 3600;
-
-// Whether each replica of the rule is in another bucket above the OSDs.
-bool separates_hosts(const nlohmann::json& rule) {
-  return std::ranges::any_of(rule.at("steps"), [](const nlohmann::json& step) {
-    return step.at("op").get<std::string>().starts_with("choose") && step.at("type") != "osd" &&
-           step.at("num") == 0;
-  });
-}
 
 }  // namespace
 
@@ -80,6 +73,23 @@ CephConnection::CephConnection(const DiskConfig& config, Duration monitor_timeou
                   fmt::format("open disk.rbd_pool = {}", escape_bytes(pool_name_)));
   pool_.reset(pool);
   rados_set_pool_full_try(pool);  // Otherwise a write to a full pool would wait for ever.
+}
+
+CephConnection::~CephConnection() { is_aborted_.wait(true); }
+
+void CephConnection::abort_client() {
+  is_aborted_ = true;
+  rados_shutdown(cluster_.get());
+}
+
+rados_t CephConnection::get_cluster() const {
+  is_aborted_.wait(true);
+  return cluster_.get();
+}
+
+rados_ioctx_t CephConnection::get_pool() const {
+  is_aborted_.wait(true);
+  return pool_.get();
 }
 
 std::string CephConnection::get_address() const {
@@ -174,11 +184,8 @@ void CephConnection::verify_pool() const {
                               kMinPoolSize, kMinWriteSize, pool->at("size").dump(),
                               pool->at("min_size").dump()));
   require_setting(pool->at("tiers").empty(), "have no cache tier");
-  require_setting(std::ranges::any_of(run_monitor_command("osd crush rule dump"),
-                                      [&](const nlohmann::json& rule) {
-                                        return rule.at("rule_id") == pool->at("crush_rule") &&
-                                               separates_hosts(rule);
-                                      }),
+  require_setting(separates_hosts(run_monitor_command("osd crush dump"), pool->at("crush_rule"),
+                                  pool->at("size")),
                   "have a CRUSH rule that puts each replica on another host");
 }
 

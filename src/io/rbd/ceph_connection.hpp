@@ -3,6 +3,7 @@
 
 #include <rados/librados.h>
 
+#include <atomic>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -31,8 +32,13 @@ class CephConnection {
  public:
   explicit CephConnection(const DiskConfig& config, Duration monitor_timeout = kMonitorTimeout);
 
-  rados_t get_cluster() const { return cluster_.get(); }
-  rados_ioctx_t get_pool() const { return pool_.get(); }
+  ~CephConnection();
+
+  // For exit(): ends the client's threads although calls are blocked. Neither those calls nor later
+  // ones return, including the destructor.
+  void abort_client();
+  rados_t get_cluster() const;
+  rados_ioctx_t get_pool() const;
   // As normalize_address() returns it.
   std::string get_address() const;
   nlohmann::json run_monitor_command(std::string_view prefix) const;
@@ -50,6 +56,7 @@ class CephConnection {
   std::string send_monitor_command(const nlohmann::json& command) const;
 
   const std::string pool_name_;
+  std::atomic<bool> is_aborted_ = false;
   std::unique_ptr<void, decltype(&rados_shutdown)> cluster_{nullptr, rados_shutdown};
   std::unique_ptr<void, decltype(&rados_ioctx_destroy)> pool_{nullptr, rados_ioctx_destroy};
 };

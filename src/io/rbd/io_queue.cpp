@@ -138,8 +138,13 @@ void IoQueue::send_operation(Operation& operation) {
   };
   rbd_completion_t completion = nullptr;
   rbd_aio_create_completion(&operation, finish, &completion);
-  // Both calls report every error through the completion.
-  if (operation.read_buffer.empty()) {
+  // These calls report every error through the completion.
+  if (operation.is_allocation) {
+    ++sent_write_count_;
+    rbd_aio_compare_and_write(image_, operation.offset, operation.bytes.size(),
+                              operation.bytes.data(), operation.bytes.data(), completion,
+                              &operation.mismatch_offset, 0);
+  } else if (operation.read_buffer.empty()) {
     ++sent_write_count_;
     rbd_aio_write(image_, operation.offset, operation.bytes.size(), operation.bytes.data(),
                   completion);
@@ -152,7 +157,8 @@ void IoQueue::send_operation(Operation& operation) {
 
 void IoQueue::receive_completion(Operation& operation, ssize_t result) {
   const std::lock_guard lock(mutex_);
-  if (!operation.read_buffer.empty() || result < 0) {
+  const bool was_allocated = operation.is_allocation && result == -EILSEQ;
+  if (!operation.read_buffer.empty() || (result < 0 && !was_allocated)) {
     handle_completion(operation, result);
   } else if (is_detached_) {
     handle_completion(operation, -kBlocklistedError);

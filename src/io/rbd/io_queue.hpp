@@ -27,9 +27,12 @@ class IoQueue {
     std::string bytes;
     std::span<std::byte> read_buffer;  // Empty for a write.
     bool needs_owner_check = false;
+    // It writes `bytes`, which are zeros, only over zeros. That extends the object.
+    bool is_allocation = false;
     bool needs_registration = true;
     shared_storage::DataDevice::CompletionCallback callback;  // Empty once it has run.
     MonotonicTime start_time;
+    std::uint64_t mismatch_offset = 0;  // librbd sets it for an allocation.
     IoQueue* queue = nullptr;
     OperationList* list = nullptr;
     OperationList::iterator position;

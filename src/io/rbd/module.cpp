@@ -13,6 +13,10 @@ namespace {
 constexpr auto kReportedChecks = std::to_array<std::string_view>(
     {"MON_DOWN", "OSD_DOWN", "OSD_FULL", "PG_AVAILABILITY", "PG_DEGRADED", "POOL_FULL"});
 
+std::string get_restore_object_name(const ClusterConfig& config) {
+  return "interlock_restore." + config.disk.rbd_image;
+}
+
 std::vector<std::string> list_images(const CephConnection& connection) {
   std::vector<rbd_image_spec_t> images(1);
   std::size_t image_count = images.size();
@@ -67,6 +71,23 @@ class RbdModule final : public Module {
     }
     require_success(rbd_rename(connection.get_pool(), partial_name.c_str(), name.c_str()),
                     "name the new image");
+    rados_remove(connection.get_pool(), get_restore_object_name(config).c_str());
+  }
+
+  std::string load_restore_state(const ClusterConfig& config) override {
+    const CephConnection connection(config.disk);
+    std::string state(kObjectSize, '\0');
+    const int size = rados_read(connection.get_pool(), get_restore_object_name(config).c_str(),
+                                state.data(), state.size(), 0);
+    state.resize(size == -ENOENT ? 0 : require_success(size, "read the state of the restore"));
+    return state;
+  }
+
+  void store_restore_state(const ClusterConfig& config, std::string_view state) override {
+    const CephConnection connection(config.disk);
+    require_success(rados_write_full(connection.get_pool(), get_restore_object_name(config).c_str(),
+                                     state.data(), state.size()),
+                    "write the state of the restore");
   }
 
   Result<std::unique_ptr<Snapshot>> take_snapshot(const ClusterConfig& config,

@@ -55,6 +55,10 @@ class Module {
   // The image gets its name only once `fill_areas` has returned, so a failed call may be repeated.
   // Refuses an existing image.
   virtual void create_image(const ClusterConfig& config, const AreaVisitor& fill_areas) = 0;
+  // A text beside the missing image, which create_image() removes once it has named that. It is
+  // empty at first.
+  virtual std::string load_restore_state(const ClusterConfig& config) = 0;
+  virtual void store_restore_state(const ClusterConfig& config, std::string_view state) = 0;
   // Runs `verify_image`, fences the departed incarnations, and takes a snapshot. It has one instant
   // of all writes if `membership` is still current after the call. Returns an error, which a
   // repetition may cure, unless every member has confirmed the snapshot.

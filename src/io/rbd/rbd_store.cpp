@@ -8,10 +8,12 @@
 #include "base/check.hpp"
 #include "base/status_macros.hpp"
 #include "posix/signals.hpp"
+#include "rbd/client_list.hpp"
 #include "rbd/io_queue.hpp"
 #include "rbd/rbd_image.hpp"
 #include "rbd/snapshot_participant.hpp"
 #include "rbd/writer_registry.hpp"
+#include "shared_storage/log_allocation.hpp"
 
 namespace interlock::rbd {
 namespace {
@@ -19,7 +21,6 @@ namespace {
 using shared_storage::Area;
 
 constexpr Duration kOpenTimeout = kMonitorTimeout + std::chrono::seconds(2);
-constexpr Duration kCloseTimeout = std::chrono::seconds(2);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 
 class RbdDevice final : public shared_storage::DataDevice {
@@ -45,6 +46,13 @@ class RbdDevice final : public shared_storage::DataDevice {
   // Ceph completes a write only once it is durable.
   Status write(std::uint64_t offset, std::span<const std::byte> bytes, bool /*is_durable*/,
                CompletionCallback callback) override {
+    if (area_ == Area::log &&
+        shared_storage::validate_operation(offset, bytes.size(), area_size_, is_observer_)
+            .is_ok()) {
+      if (const auto chunk = log_allocation_.find_missing_chunk(offset, bytes.size())) {
+        return write_after_allocation(*chunk, offset, bytes, std::move(callback));
+      }
+    }
     const bool is_data = area_ == Area::data;
     return submit_operation({.offset = is_data ? offset & ~kDiskOwnerFlag : offset,
                              .bytes = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
@@ -61,6 +69,27 @@ class RbdDevice final : public shared_storage::DataDevice {
   Duration get_oldest_operation_age() const override { return queue_.get_oldest_age(operations_); }
 
  private:
+  // A full pool refuses only writes that create or extend an object.
+  Status write_after_allocation(shared_storage::LogAllocation::Chunk chunk, std::uint64_t offset,
+                                std::span<const std::byte> bytes, CompletionCallback callback) {
+    static_assert(kObjectSize % kLogAllocationSize == 0);
+    auto continue_write = [this, chunk, offset, bytes,
+                           finish = std::move(callback)](Status status) {
+      if (status.is_ok()) {
+        log_allocation_.add_chunk(chunk);
+        status = write(offset, bytes, /*is_durable=*/true, finish);
+      }
+      if (!status.is_ok()) {
+        finish(status);
+      }
+    };
+    return submit_operation({.offset = chunk.offset + chunk.size - kLogSectorSize,
+                             .bytes = std::string(kLogSectorSize, '\0'),
+                             .is_allocation = true,
+                             .callback = std::move(continue_write)},
+                            /*changes_area=*/true);
+  }
+
   Status submit_operation(IoQueue::Operation operation, bool changes_area) {
     const std::uint64_t size = operation.bytes.size() + operation.read_buffer.size();
     INTERLOCK_RETURN_IF_ERROR(shared_storage::validate_operation(operation.offset, size, area_size_,
@@ -81,6 +110,7 @@ class RbdDevice final : public shared_storage::DataDevice {
   const std::uint64_t area_size_;
   const bool is_observer_;
   std::atomic<bool> is_closing_ = false;
+  shared_storage::LogAllocation log_allocation_;
   IoQueue::OperationList operations_;
 };
 
@@ -107,7 +137,14 @@ class ControlThread {
   std::future<void> get_opening() { return opening_.get_future(); }
 
   void run_thread(const ClusterConfig& config) try {
-    const CephConnection connection(config.disk);
+    ClientList::register_exit_handler();
+    CephConnection connection(config.disk);
+    const auto forget_connection = [this](CephConnection* /*connection*/) {
+      set_connection(nullptr);
+    };
+    const std::unique_ptr<CephConnection, decltype(forget_connection)> guard(&connection,
+                                                                             forget_connection);
+    set_connection(&connection);
     connection.verify_pool();
     const RbdImage image(connection, config.disk.rbd_image);
     image.verify_settings(config);
@@ -121,9 +158,11 @@ class ControlThread {
       }
       participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
                           member);
+      ClientList::register_exit_handler();
       return true;
     };
     queue_.attach_image(image.get_handle());
+    ClientList::register_exit_handler();
     opening_.set_value();
     while (const Task task = take_task()) {
       task(registry);
@@ -144,6 +183,15 @@ class ControlThread {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
     state_changed_.notify_one();
+  }
+
+  // As CephConnection::abort_client().
+  void abort_client() {
+    queue_.finish_registration({StatusCode::fenced, "fenced"});
+    const std::lock_guard lock(connection_mutex_);
+    if (connection_ != nullptr) {
+      connection_->abort_client();
+    }
   }
 
   void register_writer(MemberId member) try {
@@ -175,6 +223,11 @@ class ControlThread {
   }
 
  private:
+  void set_connection(CephConnection* connection) {
+    const std::lock_guard lock(connection_mutex_);
+    connection_ = connection;
+  }
+
   // Returns an empty task after request_stop().
   Task take_task() {
     std::unique_lock lock(mutex_);
@@ -189,6 +242,8 @@ class ControlThread {
 
   IoQueue queue_;
   std::promise<void> opening_;
+  std::mutex connection_mutex_;
+  CephConnection* connection_ = nullptr;
   std::function<bool(MemberId)> try_register_;
   std::array<MemberId, kMaxNodeCount> fenced_members_{};
   std::recursive_mutex mutex_;  // A callback may post a task.
@@ -199,13 +254,26 @@ class ControlThread {
 
 class RbdStore final : public shared_storage::DataStore {
  public:
-  explicit RbdStore(const ClusterConfig& config) : data_size_(config.disk.size) {
-    std::packaged_task<void()> run_thread([control = control_, config] {
-      pthread_setname_np(pthread_self(), "interlock-ceph");
-      control->run_thread(config);
-    });
-    end_ = run_thread.get_future();
-    posix::start_thread_without_signals(std::move(run_thread)).detach();
+  explicit RbdStore(const ClusterConfig& config)
+      : data_size_(config.disk.size),
+        client_id_(ClientList::get_instance().add_client(
+            {fmt::format("{}:{}/{}", config.disk.ceph_config_file.native(), config.disk.rbd_pool,
+                         config.disk.rbd_image),
+             std::bind_front(&ControlThread::request_stop, control_),
+             std::bind_front(&ControlThread::abort_client, control_)},
+            open_deadline_)) {
+    try {
+      std::packaged_task<void()> run_thread([control = control_, config, id = client_id_] {
+        pthread_setname_np(pthread_self(), "interlock-ceph");
+        control->run_thread(config);
+        ClientList::get_instance().remove_client(id);
+      });
+      end_ = run_thread.get_future();
+      posix::start_thread_without_signals(std::move(run_thread)).detach();
+    } catch (...) {
+      ClientList::get_instance().remove_client(client_id_);
+      throw;
+    }
   }
   ~RbdStore() override {
     control_->request_stop();
@@ -214,7 +282,8 @@ class RbdStore final : public shared_storage::DataStore {
 
   void wait_until_open() {
     std::future<void> opening = control_->get_opening();
-    if (opening.wait_for(kOpenTimeout) != std::future_status::ready) {
+    if (opening.wait_until(open_deadline_) != std::future_status::ready) {
+      ClientList::get_instance().abandon_client(client_id_);
       throw std::runtime_error(fmt::format("Ceph has not opened disk.rbd_image within {} s",
                                            kOpenTimeout / std::chrono::seconds(1)));
     }
@@ -251,6 +320,8 @@ class RbdStore final : public shared_storage::DataStore {
 
   const std::uint64_t data_size_;
   const std::shared_ptr<ControlThread> control_ = std::make_shared<ControlThread>();
+  const MonotonicTime open_deadline_ = std::chrono::steady_clock::now() + kOpenTimeout;
+  const std::uint64_t client_id_;
   std::future<void> end_;
   std::mutex mutex_;
   std::optional<MemberId> member_;

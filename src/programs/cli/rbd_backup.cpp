@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "backends/freshness.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
@@ -12,7 +13,10 @@
 #include "disk/log_verification.hpp"
 #include "posix/files.hpp"
 #include "posix/system_call.hpp"
+#include "protocol/codec.hpp"
+#include "protocol/fencing_clock.hpp"
 #include "rbd/rbd_module.hpp"
+#include "voter/voter_status.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -51,7 +55,9 @@ class SnapshotStream {
       : snapshot_(snapshot),
         areas_(snapshot.get_areas()),
         chunk_indexes_(areas_.list_log_chunks(kLogChunkSize)) {
-    metadata_.sequence = std::max<std::uint64_t>(stored.revision, stored.record.epoch);
+    metadata_.sequence =
+        std::max(stored.revision,
+                 (stored.record.epoch + disk::kMaxEpochsPerUpdate - 1) / disk::kMaxEpochsPerUpdate);
     metadata_.image_id = disk::generate_random_id();
     // The nodes may have a greater disk.size than this host.
     metadata_.data_size = snapshot.find_data_size(config.disk.size);
@@ -177,6 +183,35 @@ class ImageImport {
   std::uint64_t body_size_ = 0;
 };
 
+// A restore stores it before it founds the voters. The nodes then exit, so a repetition could not
+// compute the same record.
+struct RestoreState {
+  std::string backup_metadata;
+  std::string founding_metadata;
+};
+
+// Returns the state of a restore whose record a voter has, if that record covers `highest_token`.
+std::optional<RestoreState> find_interrupted_restore(const ClusterConfig& config,
+                                                     std::optional<FencingToken> highest_token) {
+  const std::string bytes = rbd::load_module().load_restore_state(config);
+  if (bytes.empty()) {
+    return std::nullopt;
+  }
+  const auto state = decode<RestoreState>(bytes);
+  const Result<disk::ImageMetadata> founding = disk::decode_metadata(state.founding_metadata);
+  throw_if_error(founding.get_status());
+  const bool is_founded =
+      std::ranges::any_of(voter::wait_for_voters(config, kVoterCount, kBackupVoterTimeout),
+                          [&](const voter::SurveyedVoter& voter) {
+                            return voter.status.is_ok() && voter.status->has_state &&
+                                   voter.status->revision == founding->record.revision;
+                          });
+  const FencingToken token_epoch = highest_token.value_or(0) >> FencingClock::kCounterBitCount;
+  return is_founded && token_epoch < decode_record(founding->record.bytes).epoch
+             ? std::optional(state)
+             : std::nullopt;
+}
+
 Result<rbd::SnapshotMembership> make_snapshot_membership(const admin::StoredRecord& stored) {
   if (stored.revision == 0) {
     return Status(StatusCode::io_error, "the storage is empty, since no node has ever joined");
@@ -213,14 +248,22 @@ Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
     INTERLOCK_RETURN_IF_ERROR(earlier.get_status());
     const Result<rbd::SnapshotMembership> membership = make_snapshot_membership(*earlier);
     INTERLOCK_RETURN_IF_ERROR(membership.get_status());
+    const Result<arbiter::Stamps> stamps = backends::read_voter_stamps(config, kBackupVoterTimeout);
+    INTERLOCK_RETURN_IF_ERROR(stamps.get_status());
+    const auto verify_freshness = [&](rbd::AreaAccess& areas) {
+      std::string stamp_area(shared_storage::kStampAreaSize, '\0');
+      areas.read_bytes(Area::stamps, 0, stamp_area);
+      throw_if_error(backends::verify_freshness(config, kBackupVoterTimeout, *stamps, stamp_area));
+    };
     const Result<std::unique_ptr<rbd::Snapshot>> snapshot =
-        rbd::load_module().take_snapshot(config, *membership, [](rbd::AreaAccess& /*areas*/) {});
+        rbd::load_module().take_snapshot(config, *membership, verify_freshness);
     const Result<admin::StoredRecord> later = voters.read_record();
     INTERLOCK_RETURN_IF_ERROR(later.get_status());
     failure = later->revision == earlier->revision
                   ? snapshot.get_status()
                   : Status(StatusCode::io_error, "the membership changed");
     if (failure.is_ok()) {
+      verify_freshness((*snapshot)->get_areas());
       SnapshotStream stream(config, *later, **snapshot);
       return disk::write_backup(std::bind_front(&SnapshotStream::read_bytes, &stream),
                                 stream.get_log_placement(), backup_file);
@@ -238,7 +281,8 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
                                 std::optional<FencingToken> highest_token,
                                 bool should_discard_log) try {
   const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
-  INTERLOCK_RETURN_IF_ERROR(survey.get_status());
+  const std::optional<RestoreState> interrupted = find_interrupted_restore(config, highest_token);
+  INTERLOCK_RETURN_IF_ERROR(interrupted ? Status() : survey.get_status());
   bool is_verified = false;
   rbd::load_module().create_image(config, [&](rbd::AreaAccess& areas) {
     ImageImport image(config, areas);
@@ -248,7 +292,21 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
     is_verified = *result;
     throw_if_error(should_discard_log ? Status() : image.import_lock_log(backup_file));
     disk::ImageMetadata metadata = image.get_metadata();
-    throw_if_error(reset_voter_states(config, *survey, metadata, kBackupVoterTimeout));
+    const std::string backup_metadata = disk::encode_metadata(metadata);
+    if (!interrupted) {
+      throw_if_error(end_incarnations(config, survey->nodes, survey->highest_token,
+                                      {.is_replaced_in_place = true}, metadata));
+      rbd::load_module().store_restore_state(
+          config, encode(RestoreState{backup_metadata, disk::encode_metadata(metadata)}));
+    } else if (interrupted->backup_metadata == backup_metadata) {
+      metadata = *disk::decode_metadata(interrupted->founding_metadata);
+    } else {
+      throw std::invalid_argument(
+          "an interrupted restore of another backup has founded the voters. Repeat that one, or "
+          "delete the voters' state files again");
+    }
+    write_storage_settings(metadata, areas);
+    throw_if_error(found_voters(config, metadata, kBackupVoterTimeout));
   });
   return is_verified;
 } catch (const std::invalid_argument& error) {
