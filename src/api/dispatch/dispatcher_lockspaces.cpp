@@ -25,6 +25,7 @@ void Dispatcher::revoke_client(ClientState& client) {
   for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
     if (session) {
       session->block.is_active = 0;  // Ends its fast path. See FastSlot.
+      context_.upgrades.revoke_offer(session->port.upgrade_key);
     }
   }
   context_.publisher.transfer_client_locks(client);

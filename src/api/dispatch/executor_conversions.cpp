@@ -42,7 +42,8 @@ Status OperationExecutor::convert_lock() {
   if (record.request != 0) {
     return make_pending_request_error(LockId{operation_.lock});
   }
-  if (client_.is_revoked && !is_at_least(get_application_mode(index), operation_.mode))
+  if (client_.is_revoked && (!is_at_least(get_application_mode(index), operation_.mode) ||
+                             (operation_.has_flag(kPersistentFlag) && !record.is_persistent)))
       [[unlikely]] {
     return check_user();
   }

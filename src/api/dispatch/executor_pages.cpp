@@ -14,6 +14,9 @@ Status OperationExecutor::request_grant_data() {
   context_.work_count += std::min(operation_.size, kMaxPageSize) / kPageBytesPerOperation;
   if (operation_.port == 0) {  // The queue has been closed.
     MappedDataSlot(client_, operation_).slot.is_done = 1;
+  } else if (operation_.type == OperationType::read_page && client_.is_revoked) {
+    MappedDataSlot(client_, operation_).slot.is_done = 1;
+    return check_user();
   } else if (operation_.type == OperationType::read_page) {
     return context_.grant_data.read_page(client_, operation_, get_lock());
   } else {

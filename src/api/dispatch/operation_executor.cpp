@@ -27,6 +27,55 @@ void subtract_age_from_timeout(Operation& request, MonotonicTime now) {
   }
 }
 
+// Whether `operation` may reach its handler once the client's user has been removed.
+bool may_run_without_permission(const Operation& operation) {
+  switch (operation.type) {
+    // These end what the client has.
+    case OperationType::release:
+    case OperationType::prefetch_release:
+    case OperationType::cancel:
+    case OperationType::cancel_requests:
+    case OperationType::end_transaction:
+    case OperationType::withdraw_conversion:
+    case OperationType::confirm_grant:
+    case OperationType::unsubscribe:
+    // These are parts of a release or conversion, and cannot fail by themselves.
+    case OperationType::attach_page:
+    case OperationType::request_grant_data:
+    // These only maintain the session, or report its state.
+    case OperationType::find_lock:
+    case OperationType::get_lock_state:
+    case OperationType::stage_range:
+    case OperationType::transfer_fast_lock:
+    case OperationType::transfer_upgrade:
+    case OperationType::open_queue:
+    case OperationType::close_queue:
+    case OperationType::refill_ring:
+    case OperationType::await_lease:
+    case OperationType::issue_indexes:
+    case OperationType::issue_sequences:
+    case OperationType::take_query_result:
+    case OperationType::discard_query_result:
+    case OperationType::take_retained_locks:
+    case OperationType::get_membership:
+    case OperationType::get_statistics:
+    // The handlers of these call check_user(), once they have taken over the handle or the buffer.
+    case OperationType::request_lock:
+    case OperationType::request_next_lock:
+    case OperationType::convert:
+    case OperationType::begin_transaction:
+    case OperationType::read_page:
+    case OperationType::read_disk:
+    case OperationType::write_disk:
+    case OperationType::flush_disk:
+      return true;
+    case OperationType::set_value:
+      return !operation.has_flag(kReplyFlag);  // It is then part of a release.
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 template <typename Element>
@@ -82,6 +131,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
 }
 
 [[gnu::noinline]] Status OperationExecutor::run_operation() {
+  if (client_.is_revoked && !may_run_without_permission(operation_)) [[unlikely]] {
+    return check_user();
+  }
   switch (operation_.type) {
     case OperationType::request_lock:
     case OperationType::request_next_lock:
@@ -102,12 +154,10 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::get_fencing_token:
       return write_reply(engine_.get_fencing_token(get_lock()));
     case OperationType::prefetch_lock:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return engine_.prefetch_lock(get_name(), operation_.mode);
     case OperationType::prefetch_release:
       return engine_.prefetch_release(get_lock());
     case OperationType::locate:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return engine_.locate(get_name(), get_target());
     case OperationType::begin_transaction:
       return begin_transaction();
@@ -144,7 +194,6 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::close_queue:
       return close_queue();
     case OperationType::subscribe:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return context_.recovery_handlers.get_feed(client_).subscribe(
           {decode_context(operation_.notice_context), require_port(operation_.notice_port).id});
     case OperationType::unsubscribe:
@@ -165,14 +214,12 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::complete_recovery:
       return complete_recovery();
     case OperationType::list_retained_locks:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       session_->retained_locks = std::make_shared<EncodedList<RetainedLock>>();
       return engine_.list_retained_locks(static_cast<MemberId>(operation_.argument),
                                          session_->retained_locks, get_target(), client_.lockspace);
     case OperationType::take_retained_locks:
       return write_reply(Result(take_next_part(session_->retained_locks)));
     case OperationType::release_retained_lock:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return engine_.release_retained_lock(static_cast<MemberId>(operation_.argument), get_name(),
                                            get_target());
     case OperationType::query_locks:
@@ -203,10 +250,8 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::attach_page:
       return attach_page();
     case OperationType::confirm_page_written:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return engine_.confirm_page_written(get_name(), operation_.argument);
     case OperationType::find_unwritten_page:
-      INTERLOCK_RETURN_IF_ERROR(check_user());
       return write_reply(Result(find_unwritten_page()));
     case OperationType::stage_range:
       stage_range();
@@ -408,16 +453,16 @@ Status OperationExecutor::request_lock() {
       client_.unconfirmed_adoptions.erase(get_handle_index(handle));
     }
   };
+  if (client_.is_revoked) [[unlikely]] {
+    complete_binding(LockId::none);
+    return check_user();
+  }
   if (operation_.transaction != 0 && request.transaction == TransactionHandle::none) [[unlikely]] {
     complete_binding(LockId::none);
     return engine_.is_active()
                ? Status(RetryCause::limit,
                         "this node had reached max_transaction_count when the transaction began")
                : Status(StatusCode::fenced, "the node is leaving the cluster");
-  }
-  if (client_.is_revoked) [[unlikely]] {
-    complete_binding(LockId::none);
-    return check_user();
   }
   if (operation_.transaction == 0 && context_.is_refusing_locks()) [[unlikely]] {
     complete_binding(LockId::none);
@@ -510,6 +555,7 @@ Status OperationExecutor::acknowledge_release() {
     return engine_.set_label(binding->get_transaction(), payload_);
   }
   HandleBinding& binding = client_.bind_handle(handle, BindingType::refused_transaction);
+  INTERLOCK_RETURN_IF_ERROR(check_user());
   const TransactionId id{operation_.lock, operation_.argument};
   const Result<StartedTransaction> started =
       engine_.begin_transaction({.joined_id = id.origin != 0 ? std::optional(id) : std::nullopt,
@@ -647,7 +693,6 @@ Status OperationExecutor::query_locks() {
   if (operation_.argument > static_cast<std::uint64_t>(LockQueryType::end_prepared)) {
     throw SessionError("a lock query has an unknown type");
   }
-  INTERLOCK_RETURN_IF_ERROR(check_user());
   LockQuery query{static_cast<LockQueryType>(operation_.argument), {get_name()}};
   query.filter.is_prefix = operation_.notice_context != 0;
   if (operation_.has_flag(kTransactionFilterFlag)) {
@@ -669,7 +714,6 @@ QueryResultReply OperationExecutor::take_query_result() {
 
 Status OperationExecutor::complete_recovery() {
   const auto member = static_cast<MemberId>(operation_.argument);
-  INTERLOCK_RETURN_IF_ERROR(check_user());
   INTERLOCK_RETURN_IF_ERROR(context_.recovery_handlers.complete_recovery(client_, member));
   context_.adopted_locks.record_completion(engine_, client_.lockspace);
   return {};

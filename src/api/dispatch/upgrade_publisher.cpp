@@ -4,7 +4,7 @@ namespace interlock::detail {
 
 [[gnu::noinline]] void UpgradePublisher::offer_upgrade(Port& port, Event& grant) {
   const LockId lock = grant.lock;
-  if (!engine_.try_share_upgrade_right(lock)) {
+  if (port.owner.is_revoked || !engine_.try_share_upgrade_right(lock)) {
     return;
   }
   void* const key = engine_.get_notice_context(lock);

@@ -264,6 +264,23 @@ TEST_F(LockspaceTest, RemovedUserKeepsItsLocksAndCanOnlyEndThem) {
   EXPECT_TRUE(is_free(1, "row"));
 }
 
+TEST_F(LockspaceTest, RemovedUserCreatesNoTransactionAndNoPersistentLock) {
+  Node process = attach_to_node(nodes_[0]);
+  Transaction transaction = get_value(process.begin_transaction());
+  const LockId lock = get_value(transaction.acquire("row", Mode::EX));
+  put_definition({.name = "default", .user_ids = {{::geteuid() + 1}}});
+
+  EXPECT_CODE(transaction.prepare("sale"), permission_denied);
+  EXPECT_CODE(process.convert(lock, Mode::EX, {.persistent = true}), permission_denied);
+  EXPECT_CODE(process.set_value(lock, "value"), permission_denied);
+  Transaction later = get_value(process.begin_transaction());
+  EXPECT_CODE(later.acquire("other", Mode::EX), permission_denied);
+  EXPECT_EQ(nodes_[0].get_statistics().transaction_count, 1U);
+  EXPECT_OK(later.end({.acknowledge = true}));
+  EXPECT_OK(transaction.end({.acknowledge = true}));
+  EXPECT_TRUE(is_free(1, "row"));
+}
+
 TEST_F(LockspaceTest, OrphansAreListedPurgedAndAdoptedOnlyInTheirLockspace) {
   Node reports = open_reports(1);
   const std::string long_name(kMaxNameSize, 'r');

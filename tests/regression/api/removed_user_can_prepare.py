@@ -1,4 +1,4 @@
-# case: API-101 @race
+# case: API-101
 """An attached process whose user was removed must not make its locks persistent.
 
 Trigger: a process that is attached to the lockspace `sales` holds two locks. The operator runs

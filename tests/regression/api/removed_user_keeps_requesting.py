@@ -1,4 +1,4 @@
-# case: API-101 @race
+# case: API-101
 """An attached process whose user was removed still converts up, prepares and fills a quota.
 
 Trigger: a process is attached to the lockspace `sales`, and holds locks. It usually converts its PR
