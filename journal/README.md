@@ -153,7 +153,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Guarded writes, and work on millions of locks](guarded-writes.md) | In force |
 | [The Python client under interruption](python-client.md) | In force; [lock owners](lock-owners.md) replace its grouping of locks |
 | [One explicit owner for each lock](lock-owners.md) | In force |
-| [Stock Redis libraries, with their default settings](redis-libraries.md) | In force |
+| [Stock Redis libraries, with their default settings](redis-libraries.md) | In force, but for the repeats |
+| [Lost locks as a state of the client's process](session-scopes.md) | In force |
 | [The operator endpoint](operator-endpoint.md) | In force |
 | [Ending one session](terminate.md) | In force |
 | [The wait history](wait-history.md) | In force |

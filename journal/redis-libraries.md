@@ -7,6 +7,8 @@ error (API-56), an error after a write (API-57), repeated fencing tokens (API-58
 
 ## A repeat after a read timeout (API-56)
 
+[session-scopes.md](session-scopes.md) has replaced this design.
+
 redis-rb waits 5 s for a reply, closes the connection, opens another and repeats the command. The close releases the earlier locks, and the repeat succeeds.
 
 | Option | Result |

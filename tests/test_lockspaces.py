@@ -175,7 +175,7 @@ def test_user_without_permission_can_neither_lock_list_nor_write(create_cluster)
             assert get_error_code(client.run_command(*command)) == "NOPERM", command
     assert new.run_command("CLIENT", "LIST") == b""
     assert new.run_command("CLIENT", "KILL", "PID", os.getpid()) == 0
-    assert cluster.connect(0).run_command("ATTACH", "reports").code == "NOPERM"
+    assert cluster.connect(0, is_dedicated=False).run_command("ATTACH", "reports").code == "NOPERM"
     with pytest.raises(interlock.PermissionDeniedError):
         interlock.Client(cluster.get_socket_file(0), lockspace="reports")
     assert [lock["name"] for lock in get_report(cluster, "locks")["locks"]] == ["row"]

@@ -154,7 +154,9 @@ def test_cluster_restarts_with_same_disk_after_sigkill(directory):
     result = run_interlock(*command, 3)
     assert (result.returncode, "describes 2 nodes, not 3" in result.stderr) == (2, True)
     with run_cluster(directory, 2):
-        assert connect_to_node(directory, 1).execute_command("DISK.READ", 7, 6) == b"ticket"
+        reader = connect_to_node(directory, 1)
+        reader.execute_command("SESSION.BEGIN")
+        assert reader.execute_command("DISK.READ", 7, 6) == b"ticket"
 
 
 def test_disk_with_a_host_name_listens_on_every_interface(create_cluster):

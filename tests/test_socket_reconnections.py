@@ -1,117 +1,202 @@
-"""A command that a library repeats on a new connection, after the first has lost its locks."""
+"""The connections of a process that may have lost locks with another connection."""
 
-import select
+import os
+import signal
+import socket
 import subprocess
-import time
+import sys
 
 import pytest
 
 from support.cluster import TOLERANT_TIMING
-from support.resp import get_error_code
-from support.waiting import TIMEOUT
+from support.resp import RespClient, get_error_code
+from support.waiting import TIMEOUT, wait_until
 
-READ_TIMEOUT = 0.15
+CONNECTOR_SOURCE = """
+import socket
+channel = socket.socket(fileno=0)
+while path := channel.recv(4096):
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(path)
+        socket.send_fds(channel, [b"."], [connection.fileno()])
+    channel.send(b".")
+"""
 
 
-def interrupt_request(cluster, name, held_names):
-    """Closes a connection that holds `held_names` and waits. Returns its blocker and command."""
-    holder, client = cluster.connect(1, protocol=3), cluster.connect(0)
-    holder.acquire_lock(name, "EX")
-    for held_name in held_names:
-        client.acquire_lock(held_name, "EX")
-    command = ("LOCK", name, "EX", "TIMEOUT", 30_000)
-    client.send_command(*command)
-    assert holder.read_push()[0] == "blocking"
-    time.sleep(READ_TIMEOUT)
+@pytest.fixture(name="connect")
+def start_connector():
+    """Returns a function that opens connections whose peer is one process, newer than the nodes."""
+    def connect(cluster):
+        if not processes:
+            processes.append(subprocess.Popen([sys.executable, "-c", CONNECTOR_SOURCE],
+                                              stdin=child_channel))
+        channel.send(bytes(cluster.get_socket_file(0)))
+        descriptor = socket.recv_fds(channel, 1, 1)[1][0]
+        channel.recv(1)  # The connector has closed its copy.
+        clients.append(RespClient(cluster.get_socket_file(0), is_dedicated=False))
+        os.dup2(descriptor, clients[-1].socket.fileno(), inheritable=False)
+        os.close(descriptor)
+        clients[-1].socket.settimeout(TIMEOUT)
+        return clients[-1]
+
+    processes, clients = [], []
+    channel, child_channel = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with channel, child_channel:
+        yield connect
+    for client in clients:
+        client.close()
+    for process in processes:
+        process.wait(TIMEOUT)
+
+
+def is_refused(client, *command):
+    return get_error_code(client.run_command(*(command or ["LEASE"]))) == "LOCKSLOST"
+
+
+def lose_lock(connect, cluster, name):
+    client = connect(cluster)
+    client.acquire_lock(name, "PR")
     client.close()
-    return holder, command
+    assert cluster.connect(1).run_pipeline([("LOCK", name, "EX"), ("UNLOCKALL",)])[1] == 1
 
 
-@pytest.mark.bug("API-56")
-@pytest.mark.parametrize("trial", range(5))
-def test_immediate_repeat_is_refused_once(cluster, name, trial):
-    holder, command = interrupt_request(cluster, name, [f"{name}/first"])
-    successor = cluster.connect(0)
-    successor.send_pipeline([("CLIENT", "SETNAME", "worker"), command])
-    holder.run_command("UNLOCKALL")
-    assert successor.read_reply() == "OK"
-    assert get_error_code(successor.read_reply()) == "LOCKSLOST"
-    assert successor.run_command(*command) > 0
+def run_redis_cli(cluster, *command):
+    return subprocess.check_output(["redis-cli", "-s", cluster.get_socket_file(0), *command],
+                                   timeout=TIMEOUT, text=True).split()[0]
 
 
-@pytest.mark.bug("API-56")
-def test_repeat_is_refused_if_the_reply_was_unread(cluster, name):
-    client = cluster.connect(0)
-    client.acquire_lock(f"{name}/first", "EX")
-    client.send_command("DISK.READ", 0, 1)
-    assert client.has_input(TIMEOUT)
-    time.sleep(READ_TIMEOUT)
+@pytest.mark.bug("SOCK-4")
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_every_lock_and_disk_command_of_every_successor_is_refused(cluster, name, connect,
+                                                                   protocol):
+    lose_lock(connect, cluster, name)
+    commands = [("LOCK", name, "EX"), ("LOCK.ATLEAST", name, "EX"), ("DISK.READ", 0, 1),
+                ("DISK.WRITE", 0, "A", name), ("LEASE",), ("TXN.BEGIN",), ("TXN.PREPARE", "id"),
+                ("TXN.ADOPT", "id"), ("PREPARED.END", "id"), ("TXN.END",), ("UNLOCKALL",)] * 2
+    for _ in range(3):
+        successor = connect(cluster)
+        successor.run_command("HELLO", protocol)
+        replies = successor.run_pipeline([*commands, ("LOCK.QUERY", name), ("PING",)])
+        assert list(map(get_error_code, replies[:-2])) == ["LOCKSLOST"] * len(commands)
+        assert replies[-2:] == [[], "PONG"]
+        successor.close()
+    assert "SESSION.BEGIN" in replies[0].message and "may have taken effect" in replies[0].message
+
+
+def test_other_processes_and_connections_without_lock_commands_cause_no_refusal(cluster, name,
+                                                                                connect):
+    monitor = connect(cluster)
+    assert monitor.run_pipeline([("PING",), ("LOCK.QUERY", name)]) == ["PONG", []]
+    monitor.close()
+    for _ in range(2):
+        assert run_redis_cli(cluster, "LOCK", name, "EX").isdigit()
+    lose_lock(connect, cluster, name)
+    assert run_redis_cli(cluster, "LOCK", name, "EX").isdigit()
+
+
+def test_successor_is_refused_after_a_release_whose_reply_was_read(cluster, name, connect):
+    """An asyncio library can read the replies of a pipeline, time out, and repeat it."""
+    client = connect(cluster)
+    client.acquire_lock(name, "PR")
+    pipeline = [("LOCK.ATLEAST", name, "EX"), ("UNLOCKALL",)]
+    assert client.run_pipeline(pipeline)[1] == 1
     client.close()
-    assert get_error_code(cluster.connect(0).run_command("DISK.READ", 0, 1)) == "LOCKSLOST"
+    assert list(map(get_error_code, connect(cluster).run_pipeline(pipeline))) == ["LOCKSLOST"] * 2
+
+
+def test_acknowledgement_excuses_one_transaction_on_one_connection(cluster, name, connect):
+    older = connect(cluster)
+    assert not is_refused(older)
+    lose_lock(connect, cluster, name)
+    first, second = connect(cluster), connect(cluster)
+    for ending in ("UNLOCKALL", "TXN.END"):
+        assert first.run_command("SESSION.BEGIN") == "OK"
+        assert first.can_lock(name) and first.acquire_lock(name, "EX")
+        assert is_refused(second) and is_refused(older)
+        assert first.run_command(ending) == 1
+        assert is_refused(first)
+
+
+def test_dedicated_connection_is_never_refused(cluster, name, connect):
+    client = connect(cluster)
+    assert get_error_code(client.run_command("SESSION.BEGIN", "SHARED")) == "ERR"
+    assert client.run_command("SESSION.BEGIN", "dedicated") == "OK"
+    lose_lock(connect, cluster, name)
+    assert client.run_pipeline([("SESSION.BEGIN",), ("UNLOCKALL",)]) == ["OK", 0]
+    assert not is_refused(client)
+
+
+def test_refused_connection_can_release_its_own_locks(cluster, name, connect):
+    holder = connect(cluster)
+    holder.acquire_lock(f"{name}/held", "EX")
+    lose_lock(connect, cluster, name)
+    assert is_refused(holder, "LOCK", name, "EX")
+    assert holder.run_command("UNLOCKALL") == 1
+    assert cluster.connect(1).can_lock(f"{name}/held")
+
+
+@pytest.mark.bug("SOCK-1")
+def test_refused_block_runs_nothing_and_has_one_reply_per_command(cluster, name, connect):
+    lose_lock(connect, cluster, name)
+    client = connect(cluster)
+    block = [("LOCK.ATLEAST", name, "EX"), ("UNLOCKALL",), ("EXEC",), ("PING",)]
+    replies = client.run_pipeline([("MULTI",), *block])
+    assert list(map(get_error_code, replies)) == [None, "LOCKSLOST", "LOCKSLOST", "EXECABORT", None]
+    replies = client.run_pipeline([("MULTI",), ("SESSION.BEGIN",), *block])
+    assert replies[4][2] == 1 and replies[5] == "PONG"
 
 
 @pytest.mark.bug("API-56")
-def test_repeated_pipeline_is_refused_if_an_earlier_lock_is_lost(cluster, name):
-    holder, command = interrupt_request(cluster, name, [f"{name}/earlier", f"{name}/pipelined"])
-    holder.run_command("UNLOCKALL")
-    replies = cluster.connect(0).run_pipeline([("LOCK", f"{name}/pipelined", "EX"), command])
-    assert list(map(get_error_code, replies)) == [None, "LOCKSLOST"]
-
-
-@pytest.mark.parametrize("held_count", [0, 2])
-def test_repeat_that_loses_no_lock_runs(cluster, name, held_count):
-    held_names = [f"{name}/{index}" for index in range(held_count)]
-    holder, command = interrupt_request(cluster, name, held_names)
-    holder.run_command("UNLOCKALL")
-    successor = cluster.connect(0)
-    for held_name in held_names:
-        successor.acquire_lock(held_name, "EX")
-    assert successor.run_command(*command) > 0
-
-
-def test_unrelated_connections_are_not_refused(cluster, name):
-    older = cluster.connect(0)
-    older.run_command("PING")
-    holder, command = interrupt_request(cluster, name, [f"{name}/first"])
-    holder.run_command("UNLOCKALL")
-    assert older.run_pipeline([command, ("UNLOCKALL",)])[1] == 1
-    newer = cluster.connect(0)
-    assert newer.run_pipeline([("LOCK", f"{name}/other", "EX"), ("UNLOCKALL",)])[1] == 1
-    output = subprocess.check_output(
-        ["redis-cli", "-s", cluster.get_socket_file(0), *map(str, command)], timeout=TIMEOUT)
-    assert int(output) > 0
-    assert get_error_code(cluster.connect(0).run_command(*command)) == "LOCKSLOST"
-
-
-@pytest.mark.bug("API-56")
-def test_repeat_is_refused_after_a_termination(cluster, name):
-    holder, client = cluster.connect(1, protocol=3), cluster.connect(0)
+def test_successor_is_refused_after_a_termination(cluster, name, connect):
+    client = connect(cluster)
+    client.acquire_lock(name, "EX")
     client_id = client.run_command("CLIENT", "ID")
-    holder.acquire_lock(name, "EX")
-    client.acquire_lock(f"{name}/first", "EX")
-    client.send_command("LOCK", name, "EX")
-    assert holder.read_push()[0] == "blocking"
     assert cluster.connect(0).run_command("CLIENT", "KILL", "ID", client_id) == 1
-    holder.run_command("UNLOCKALL")
-    assert get_error_code(cluster.connect(0).run_command("LOCK", name, "EX")) == "LOCKSLOST"
+    assert is_refused(connect(cluster))
 
 
 @pytest.mark.bug("API-56")
 @pytest.mark.parametrize("is_evicted", [False, True])
-def test_repeat_is_refused_after_a_pause_of_the_node(create_cluster, is_evicted):
+def test_successor_that_connects_in_a_pause_is_refused(create_cluster, connect, is_evicted):
     cluster = create_cluster(2, "" if is_evicted else TOLERANT_TIMING).start()
-    client = cluster.connect(0)
+    client = connect(cluster)
     client.acquire_lock("first", "EX")
     cluster.pause_node(0)
     client.send_command("LOCK", "second", "EX")
-    time.sleep(0.6)
     if is_evicted:
         cluster.connect(1).acquire_lock("first", "EX")
     client.close()
-    successor = cluster.connect(0)
+    successor = connect(cluster)
     successor.send_command("LOCK", "second", "EX")
     cluster.resume_node(0)
     assert get_error_code(successor.read_reply()) == "LOCKSLOST"
+
+
+@pytest.mark.bug("SOCK-6")
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "crash"])
+def test_successor_is_refused_after_a_restart(create_cluster, connect, signal_number):
+    cluster = create_cluster(2).start()
+    connect(cluster).acquire_lock("seat", "PR")
+    cluster.stop_node(0, signal_number)
+    cluster.start_node(0)
+    assert is_refused(connect(cluster))
+    assert run_redis_cli(cluster, "LEASE") != "LOCKSLOST"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
+@pytest.mark.parametrize("options", [[], ["--mount-proc"]], ids=["outer_proc", "own_proc"])
+def test_process_in_another_pid_namespace_always_acknowledges(create_cluster, connect, options):
+    cluster = create_cluster(1, TOLERANT_TIMING)
+    cluster.start_disk()
+    cluster.spawn_node(0, prefix=["unshare", "--pid", "--kill-child", *options])
+    try:
+        wait_until(lambda: cluster.get_info(0), "node 0 serves its socket")
+        client = connect(cluster)
+        assert is_refused(client)
+        assert client.run_command("SESSION.BEGIN") == "OK"
+        assert client.can_lock("seat")
+    finally:
+        cluster.stop_node(0, signal.SIGKILL)
 
 
 RUBY_SOURCE = """
@@ -119,6 +204,8 @@ require "redis"
 $stdout.sync = true
 client = Redis.new(path: ARGV[0])
 client.call("LOCK", ARGV[1] + "/first", "EX")
+puts client.call("CLIENT", "ID")
+$stdin.gets
 begin
   puts client.call("LOCK", ARGV[1], "EX")
 rescue Redis::CommandError => error
@@ -128,29 +215,12 @@ end
 
 
 @pytest.mark.bug("API-56")
-def test_redis_rb_gets_an_error_after_its_read_timeout(cluster, name):
-    """redis-rb repeats a command after 5 s. The holder releases once that repeat is queued."""
-    def list_waiting_transactions():
-        return [lock[b"transaction"] for lock in holder.run_command("LOCK.QUERY", name)[1:]]
-
-    holder = cluster.connect(1, protocol=3)
-    holder.acquire_lock(name, "EX")
+@pytest.mark.parametrize("is_terminated", [False, True])
+def test_redis_rb_gets_an_error_after_a_read_timeout_or_termination(cluster, name, is_terminated):
+    cluster.connect(1).acquire_lock(name, "EX")
     with subprocess.Popen(["ruby", "-e", RUBY_SOURCE, cluster.get_socket_file(0), name],
-                          stdout=subprocess.PIPE, text=True) as program:
-        transaction_ids = set()
-        while not select.select([program.stdout], [], [], 0.05)[0]:
-            transaction_ids.update(list_waiting_transactions())
-            if len(transaction_ids) > 1:
-                holder.run_command("UNLOCKALL")
-        assert program.stdout.read().startswith("LOCKSLOST ")
-
-
-@pytest.mark.bug("API-56")
-def test_redis_rb_gets_an_error_after_a_termination_between_two_commands(cluster, name):
-    source = RUBY_SOURCE.replace("begin", 'puts client.call("CLIENT", "ID")\n$stdin.gets\nbegin')
-    with subprocess.Popen(["ruby", "-e", source, cluster.get_socket_file(0), name], text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+                          text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
         client_id = int(program.stdout.readline())
-        assert cluster.connect(0).run_command("CLIENT", "KILL", "ID", client_id) == 1
-        cluster.connect(1).acquire_lock(f"{name}/first", "EX")
+        if is_terminated:
+            assert cluster.connect(0).run_command("CLIENT", "KILL", "ID", client_id) == 1
         assert program.communicate("\n", TIMEOUT)[0].startswith("LOCKSLOST ")

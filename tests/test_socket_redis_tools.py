@@ -52,13 +52,15 @@ def test_python_redis_client(cluster, name):
                      for node_id in range(2))
     try:
         assert holder.ping() and holder.info()["members"] == 3
+        for client in (holder, other):
+            client.execute_command("SESSION.BEGIN")
         lock_id = holder.execute_command("LOCK", name, "EX")
         with pytest.raises(redis.ResponseError, match="^CONFLICT "):
             other.execute_command("LOCK", name, "PR", "NOWAIT")
         assert holder.execute_command("UNLOCK", lock_id) == b"OK"
-        pipeline = other.pipeline(transaction=False)
+        pipeline = other.pipeline(transaction=False).execute_command("SESSION.BEGIN")
         pipeline.execute_command("LOCK", name, "EX").execute_command("UNLOCKALL")
-        assert pipeline.execute()[1] == 1
+        assert pipeline.execute()[2] == 1
     finally:
         for client in (holder, other):
             client.connection_pool.disconnect()
@@ -70,13 +72,14 @@ def test_default_pipeline_of_redis_py_works_or_changes_nothing(cluster, name, ha
     observer = cluster.connect(1).allow_unguarded_writes()
     observer.run_command("DISK.WRITE", 8192, "none")
     client = redis.Redis(unix_socket_path=str(cluster.get_socket_file(0)))
-    pipeline = client.pipeline().execute_command("LOCK", name, "EX", "TIMEOUT", 1000)
+    pipeline = client.pipeline().execute_command("SESSION.BEGIN")
+    pipeline.execute_command("LOCK", name, "EX", "TIMEOUT", 1000)
     pipeline.execute_command("DISK.WRITE", 8192, "4500", name).execute_command("UNLOCKALL")
     try:
         if has_unknown_command:
             pytest.raises(redis.ResponseError, pipeline.set("key", 1).execute)
         else:
-            assert pipeline.execute()[1:] == [b"OK", 1]
+            assert pipeline.execute()[2:] == [b"OK", 1]
     finally:
         client.connection_pool.disconnect()
     expected = b"none" if has_unknown_command else b"4500"

@@ -87,7 +87,10 @@ class Server {
 
 class Client {
  public:
-  explicit Client(Server& server) : server_(server), socket_(server.open_connection()) {}
+  explicit Client(Server& server) : server_(server), socket_(server.open_connection()) {
+    std::vector<long long> integers;
+    exchange_bytes("SESSION.BEGIN DEDICATED\r\n", integers);
+  }
 
   // Sends `bytes`, and appends the integer replies that are ready to `integers`.
   void exchange_bytes(std::string_view bytes, std::vector<long long>& integers) {

@@ -73,6 +73,7 @@ class SocketInterface : public LockInterface {
     is_open_ = connect(socket_, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
     execute_command({"HELLO", "3"});
     execute_command({"CLIENT", "CAUSES"});
+    execute_command({"SESSION.BEGIN", "DEDICATED"});
     if (execute_command({"TXN.ID"}).type == '-' || !session.node.create_queue().is_ok()) {
       is_open_ = false;
     }

@@ -153,9 +153,9 @@ class Cluster:
     def read_log(self, log_name):
         return (self.directory / f"{log_name}.log").read_text(errors="replace")
 
-    def connect(self, node_id, protocol=2):
+    def connect(self, node_id, protocol=2, is_dedicated=True):
         """Returns a new connection, which close_clients() closes."""
-        client = RespClient(self.get_socket_file(node_id))
+        client = RespClient(self.get_socket_file(node_id), is_dedicated=is_dedicated)
         self._clients.append(client)
         if protocol != 2:
             assert client.run_command("HELLO", protocol)[b"proto"] == protocol

@@ -1,6 +1,7 @@
 """A raw RESP client for tests. It shares no code with the Python client that it helps to test."""
 
 import collections
+import contextlib
 import dataclasses
 import select
 import socket
@@ -34,10 +35,11 @@ class RespClient:
     """One connection. A simple string is returned as str, and a bulk string as bytes.
 
     Reading raises EOFError if the node has closed the connection, and TimeoutError after
-    `timeout` seconds.
+    `timeout` seconds. With `is_dedicated`, it sends SESSION.BEGIN DEDICATED and hides the reply,
+    which it does not await, since the node may be paused.
     """
 
-    def __init__(self, socket_file, timeout=TIMEOUT):
+    def __init__(self, socket_file, timeout=TIMEOUT, is_dedicated=True):
         self.socket = socket.socket(socket.AF_UNIX)
         self.pushes = collections.deque()  # Those that arrived before a reply that was read.
         self._buffer = bytearray()
@@ -47,6 +49,10 @@ class RespClient:
             self.close()
             raise
         self.socket.settimeout(timeout)
+        self._has_hidden_reply = is_dedicated
+        if is_dedicated:
+            with contextlib.suppress(ConnectionError):  # The node has refused the connection.
+                self.send_command("SESSION.BEGIN", "DEDICATED")
 
     def __enter__(self):
         return self
@@ -85,6 +91,11 @@ class RespClient:
         """Returns whether a message, or the end of the connection, arrives within `timeout`."""
         poller = select.poll()
         poller.register(self.socket, select.POLLIN)
+        with contextlib.suppress(EOFError):
+            while self._has_hidden_reply:
+                if not poller.poll(timeout * 1000):
+                    return False
+                self._receive()
         return bool(self.pushes or self._buffer or poller.poll(timeout * 1000))
 
     def read_message(self):
@@ -165,6 +176,10 @@ class RespClient:
         if not data:
             raise EOFError("the node closed the connection")
         self._buffer += data
+        if self._has_hidden_reply and b"\r\n" in self._buffer:
+            self._has_hidden_reply = False
+            if self._buffer.startswith((b"+OK", b"-ERR unknown command")):  # The latter in 0.5.0.
+                self._read_line()
 
     def _read_line(self):
         while (size := self._buffer.find(b"\r\n")) < 0:

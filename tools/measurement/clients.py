@@ -67,6 +67,8 @@ def measure_pipelined_releases(binary: Path) -> Figures:
     with start_cluster(binary, 8) as directory, socket.socket(socket.AF_UNIX) as connection:
         connection.connect(str(directory / "node-0.sock"))
         replies = connection.makefile("rb")
+        connection.sendall(encode_command("SESSION.BEGIN", "DEDICATED"))
+        replies.readline()
         for round_index in range(15):
             connection.sendall(b"".join(encode_command("LOCK", f"k:{round_index}:{index}", "EX")
                                         for index in range(lock_count)))

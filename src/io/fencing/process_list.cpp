@@ -6,43 +6,21 @@
 #include <sys/stat.h>
 
 #include <csignal>
-#include <iterator>
 #include <thread>
 
 #include "base/classic_stream.hpp"
 #include "base/text.hpp"
 #include "posix/file_descriptor.hpp"
 #include "posix/files.hpp"
+#include "posix/process_state.hpp"
 #include "posix/system_call.hpp"
 
 namespace interlock::fencing {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 64 << 20;
-constexpr std::size_t kMaxProcFileSize = 4096;
 constexpr std::size_t kMinCompactionThreshold = 256;
 constexpr std::chrono::seconds kFileLockTimeout(5);
-
-struct ProcessState {
-  std::uint64_t start_time = 0;  // 0 if /proc does not show the process.
-  bool is_zombie = false;
-};
-
-// proc(5) numbers the fields. The second is a name, which may contain spaces and parentheses.
-ProcessState read_process_state(pid_t process_id) {
-  constexpr std::size_t kStateField = 3;
-  constexpr std::size_t kThreadCountField = 20;
-  constexpr std::size_t kStartTimeField = 22;
-  const Result<std::string> text =
-      posix::read_file(fmt::format("/proc/{}/stat", process_id), kMaxProcFileSize);
-  auto stream = make_classic_stream(text.is_ok() ? text->substr(text->rfind(')') + 1) : "");
-  const std::vector<std::string> fields{std::istream_iterator<std::string>(stream), {}};
-  if (fields.size() <= kStartTimeField - kStateField) {
-    return {};
-  }
-  return {std::stoull(fields[kStartTimeField - kStateField]),
-          fields[0] == "Z" && fields[kThreadCountField - kStateField] == "1"};
-}
 
 std::string read_required_file(const std::filesystem::path& path, std::size_t max_size) {
   Result<std::string> text = posix::read_file(path, max_size);
@@ -114,7 +92,7 @@ class LockedFile {
 
 ProcessList::ProcessList(std::filesystem::path file)
     : file_(std::move(file)),
-      boot_id_(read_required_file("/proc/sys/kernel/random/boot_id", kMaxProcFileSize)),
+      boot_id_(read_required_file("/proc/sys/kernel/random/boot_id", posix::kMaxProcFileSize)),
       pid_namespace_(get_pid_namespace()) {
   const LockedFile locked_file(file_);
   initial_processes_ = read_processes();
@@ -122,7 +100,8 @@ ProcessList::ProcessList(std::filesystem::path file)
 }
 
 Status ProcessList::add_process(pid_t process_id) try {
-  const Process process{pid_namespace_, process_id, read_process_state(process_id).start_time};
+  const Process process{pid_namespace_, process_id,
+                        posix::read_process_state(process_id).start_time};
   const std::lock_guard lock(mutex_);
   if (added_processes_.contains(process)) {
     return {};
@@ -177,7 +156,7 @@ bool ProcessList::may_run(const Process& process) const {
   if (!is_visible(process)) {
     return true;
   }
-  const ProcessState state = read_process_state(process.id);
+  const posix::ProcessState state = posix::read_process_state(process.id);
   if (state.start_time == 0) {
     return ::kill(process.id, 0) == 0 || errno != ESRCH;
   }

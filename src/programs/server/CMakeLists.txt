@@ -6,14 +6,13 @@ interlock_add_component(server
   SOURCES client_command.cpp client_lock_table.cpp client_session.cpp client_socket.cpp
           command_arguments.cpp command_block.cpp command_table.cpp connection.cpp
           connection_commands.cpp connection_set.cpp disk_commands.cpp info_command.cpp
-          interrupted_commands.cpp io_thread_pool.cpp list_formatter.cpp
-          lock_commands.cpp lock_owners.cpp lock_service.cpp
+          io_thread_pool.cpp list_formatter.cpp
+          lock_commands.cpp lock_losses.cpp lock_owners.cpp lock_service.cpp
           lock_set.cpp node_joiner.cpp node_server.cpp page_commands.cpp pending_reply.cpp
           prepared_commands.cpp query_commands.cpp
-          repeat_guard.cpp server_lockspaces.cpp terminated_sockets.cpp transaction_commands.cpp
+          server_lockspaces.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
 interlock_add_test(client_lock_table SOURCES client_lock_table_test.cpp LIBRARIES interlock_server)
-interlock_add_test(interrupted_commands SOURCES interrupted_commands_test.cpp
-                   LIBRARIES interlock_server)
+interlock_add_test(lock_losses SOURCES lock_losses_test.cpp LIBRARIES interlock_server)
 interlock_add_test(io_thread_pool SOURCES io_thread_pool_test.cpp LIBRARIES interlock_server)
 target_compile_definitions(interlock_server PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")

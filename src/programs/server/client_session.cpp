@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "posix/clock.hpp"
 #include "runtime/server_hooks.hpp"
 #include "server/limits.hpp"
 
@@ -27,6 +28,24 @@ ClientSession::ClientSession(ConnectionId id, std::uint32_t process_id, std::uin
 }
 
 ClientSession::~ClientSession() { server_.registry->erase_entry(id_); }
+
+MonotonicTime ClientSession::get_process_start_time() {
+  if (process_start_time_ == MonotonicTime()) [[unlikely]] {
+    process_start_time_ = read_process_start_time(process_id_);
+  }
+  return process_start_time_;
+}
+
+bool ClientSession::may_block_rejoin() {
+  return server_.has_fence_agent && !server_.service &&
+         get_process_start_time() <= server_.fence_time;
+}
+
+void ClientSession::record_lock_loss() {
+  if (has_used_locks_) {
+    server_.lock_losses.record_loss(process_id_, id_, posix::read_boot_clock());
+  }
+}
 
 void ClientSession::publish_label() {
   default_label_ = client_name_.empty() ? fmt::format("pid {}", process_id_) : client_name_;
@@ -212,6 +231,7 @@ void ClientSession::confirm_exchanges(std::optional<std::string_view> name) {
 }
 
 void ClientSession::close() {
+  record_lock_loss();
   is_closed_ = true;
   unconfirmed_exchanges_.clear();
   if (reply_ && std::exchange(reply_->awaits_query, false)) {
@@ -234,7 +254,6 @@ void ClientSession::fence(bool has_unstarted_command) {
   // Unguarded writes may rely on the locks of another connection.
   is_fenced_ = is_closed_ || allows_unguarded_writes_ ||
                locks_.has_held_lock(reply_ ? reply_->lock : LockId::none);
-  fenced_lock_count_ = is_fenced_ ? locks_.get_size() : 0;
   has_unreported_fence_ |= (has_unstarted_command || is_transaction_explicit_) && !reply_;
   if (reply_) {
     writer_.write_error(StatusCode::fenced);
@@ -302,6 +321,9 @@ void ClientSession::run_release_slice() {
       begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
                     /*is_ended_with_transaction=*/false, reply);
     } else {
+      if (scope_ == SessionScope::transaction && locks_.get_size() == 0) {
+        scope_ = SessionScope::none;
+      }
       task_ = Task::none;
       count_awaited_event(StatusCode::ok);
       return;

@@ -22,6 +22,13 @@ enum class Progress : std::uint8_t {
   yielded,  // Until the connection's next time slice.
 };
 
+// For how long the client has declared that it relies on no lock of another connection.
+enum class SessionScope : std::uint8_t {
+  none,
+  transaction,  // Until UNLOCKALL or TXN.END leaves no lock. A pool may then pass it on.
+  connection,
+};
+
 inline constexpr int kConnectionIdBitCount = 44;
 
 // A context is an ID, since an event may outlive its session. That of a transaction's notices also
@@ -51,6 +58,9 @@ inline ConnectionId get_event_connection(const Event& event) {
 //   3. A fenced session has no locks and no pending reply.
 //   4. A fence ends nothing without the client's knowledge: a session that had a granted lock stays
 //      fenced, and any other that had a command or transaction in progress gets FENCED once.
+//   5. No lock is released by close() before LockLosses has the loss. While
+//      may_have_lost_locks(), no command starts but a query or a release of the session's own
+//      locks.
 //
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class ClientSession {
@@ -73,10 +83,24 @@ class ClientSession {
   RespWriter& get_writer() { return writer_; }
   CommandBlock& get_block() { return block_; }
   bool is_fenced() const { return is_fenced_; }
-  // The locks that the client believes it has, which include those that a fence has ended.
-  std::size_t get_client_lock_count() const { return locks_.get_size() + fenced_lock_count_; }
   // Returns whether a command that needs the node must get FENCED, and records that it has.
   bool report_fence() { return is_fenced_ || std::exchange(has_unreported_fence_, false); }
+
+  // Whether the node rejoins only once the client's process has exited.
+  bool may_block_rejoin();
+
+  // Reconnections.
+
+  void begin_scope(SessionScope scope) { scope_ = std::max(scope_, scope); }
+  // Whether the client may take this connection for one that has ended.
+  bool may_have_lost_locks() {
+    return scope_ == SessionScope::none &&
+           server_.lock_losses.has_loss(process_id_, get_process_start_time(), id_);
+  }
+  // A lock or disk command starts, so the end of the connection will be a loss.
+  void record_lock_use() { has_used_locks_ = true; }
+  // The connection has ended.
+  void record_lock_loss();
 
   // What operators see.
 
@@ -180,6 +204,7 @@ class ClientSession {
   // Work whose time grows with the number of locks.
   enum class Task : std::uint8_t { none, end_transaction, release_all, roll_back, report_fence };
 
+  MonotonicTime get_process_start_time();
   void publish_label();
   // Returns those of the next transaction.
   TransactionOptions make_transaction_options();
@@ -218,6 +243,7 @@ class ClientSession {
   ConnectionId id_;
   ServerState& server_;
   std::uint32_t process_id_;
+  MonotonicTime process_start_time_;  // 0 until it is known.
   MonotonicTime creation_time_ = server_.now;
   MonotonicTime activity_time_ = server_.now;
   MonotonicTime idle_observation_time_ = kNever;
@@ -233,12 +259,13 @@ class ClientSession {
   std::optional<Transaction> transaction_;
   std::uint64_t transaction_count_ = 0;
   LockSet locks_;
-  std::size_t fenced_lock_count_ = 0;
   SavepointLog savepoints_;
   std::multimap<std::string, LockId, std::less<>> unconfirmed_exchanges_;  // By name.
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
   ReleaseOptions release_options_;  // Of the releases in progress.
+  SessionScope scope_ = SessionScope::none;
+  bool has_used_locks_ = false;
   bool allows_unguarded_writes_ = false;
   bool pushes_causes_ = false;
   bool has_new_push_ = false;

@@ -56,7 +56,6 @@ void ClientSocket::record_readiness(std::uint32_t epoll_events) {
   is_readable_ |= (epoll_events & (EPOLLIN | EPOLLRDHUP)) != 0;
   has_peer_shut_down_ |= (epoll_events & EPOLLRDHUP) != 0;
   has_peer_closed_ |= (epoll_events & (EPOLLHUP | EPOLLERR)) != 0;
-  has_peer_reset_ |= (epoll_events & EPOLLERR) != 0;
   if ((epoll_events & EPOLLOUT) != 0 && !is_writable_) {
     is_writable_ = true;
     watch_socket(EPOLL_CTL_MOD);
@@ -71,7 +70,6 @@ void ClientSocket::read_input(ByteQueue& input) {
   const ssize_t result =
       ::recv(socket_.get(), buffer.data(), capacity, expects_short_input_ ? MSG_PEEK : 0);
   has_peer_closed_ |= result < 0 && errno != EAGAIN;
-  has_peer_reset_ |= result < 0 && errno == ECONNRESET;
   const std::size_t size = std::max<ssize_t>(result, 0);
   // A short read has drained a stream socket; see epoll(7).
   is_readable_ = size == capacity;

@@ -25,8 +25,6 @@ class ClientSocket {
   // The peer sends no more, but may still read.
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   bool has_peer_closed() const { return has_peer_closed_; }
-  // It has closed with unread input.
-  bool has_peer_reset() const { return has_peer_reset_; }
   std::uint32_t get_peer_process_id() const;
   std::uint32_t get_peer_user_id() const;
 
@@ -83,7 +81,6 @@ class ClientSocket {
   bool is_writable_ = true;
   bool has_peer_shut_down_ = false;
   bool has_peer_closed_ = false;
-  bool has_peer_reset_ = false;
 };
 
 }  // namespace interlock::server

@@ -33,7 +33,8 @@ std::size_t CommandBlock::leave_queue(State next_state) {
 }
 
 std::size_t CommandBlock::queue_command(Arguments arguments, std::size_t command_size,
-                                        RespWriter& writer) {
+                                        ClientSession& session) {
+  RespWriter& writer = session.get_writer();
   const auto is_command = [arguments](std::string_view name) {
     return arguments.size() == 1 && matches_keyword(arguments[0], name);
   };
@@ -58,12 +59,16 @@ std::size_t CommandBlock::queue_command(Arguments arguments, std::size_t command
     if (block_size > kMaxCommandBlockSize) {
       return leave_queue(State::aborted) + command_size;
     }
-  } else if (const Status status = validate_queued_command(arguments, block_size); status.is_ok()) {
-    writer.write_status("QUEUED");
-    ++queued_count_;
-  } else {
+  } else if (const Status status = validate_queued_command(arguments, block_size);
+             !status.is_ok()) {
     writer.write_error(status);
     state_ = State::aborted;
+  } else if (!has_session_begin_ && refuse_after_lock_loss(session, arguments)) {
+    state_ = State::aborted;  // Some libraries raise no error for an element of EXEC's reply.
+  } else {
+    has_session_begin_ |= matches_keyword(arguments[0], "SESSION.BEGIN");
+    writer.write_status("QUEUED");
+    ++queued_count_;
   }
   queued_size_ = block_size;
   return state_ == State::aborted ? leave_queue(State::aborted) : 0;

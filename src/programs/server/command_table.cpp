@@ -12,8 +12,9 @@ namespace {
 // What a command needs from the node.
 enum class Requirement : std::uint8_t {
   none,
-  member,   // An unfenced connection. It waits while the membership is unconfirmed.
-  request,  // The same, but the handler decides whether to wait, since a timeout must not.
+  query,    // An unfenced connection. It waits while the membership is unconfirmed.
+  member,   // The same, and the client must not rely on a lost lock.
+  request,  // As `member`, but the handler decides whether to wait, since a timeout must not.
 };
 
 struct Command {
@@ -35,7 +36,7 @@ constexpr std::size_t kAny = kMaxArgumentCount;
 Progress run_capabilities(ClientSession& session, Arguments arguments);
 
 // The most frequent commands come first. This many of them are those of is_lock_command().
-constexpr std::size_t kLockCommandCount = 8;
+constexpr std::size_t kLockCommandCount = 9;
 constexpr auto kCommands = std::to_array<Command>({
     {"LOCK",
      " name mode [NOWAIT] [NOTIFY] [TIMEOUT ms] [PERSISTENT] [FAILRETAINED] [NOTXN] [ASYNC]"
@@ -55,6 +56,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"VALUE.GET", " lock_id", 1, 1, run_value_get},
     {"VALUE.SET", " lock_id bytes", 2, 2, run_value_set},
     {"TXN.END", " [INVALIDATE] [ORPHAN]", 0, 2, run_transaction_end},
+    {"SESSION.BEGIN", " [DEDICATED]", 0, 1, run_session_begin, Requirement::none},
     {"PING", " [message]", 0, 1, run_ping, Requirement::none},
     {"TXN.OWNER", " owner", 1, 1, run_transaction_owner},
     {"LOCK.OWNER", " lock_id owner", 2, 2, run_lock_owner},
@@ -72,15 +74,16 @@ constexpr auto kCommands = std::to_array<Command>({
     {"DISK.WRITE", " offset bytes name", 2, 3, run_disk_write},
     {"LEASE", "", 0, 0, run_lease, Requirement::request},
     {"DISK.UNGUARDED", "", 0, 0, run_disk_unguarded, Requirement::none},
-    {"DISK.SIZE", "", 0, 0, run_disk_size},
-    {"LOCATE", " name", 1, 1, run_locate},
-    {"LOCK.QUERY", " name", 1, 1, run_lock_query},
-    {"ORPHAN.LIST", " [NAME name|PREFIX prefix] [TXN id]", 0, 4, run_orphan_list},
+    {"DISK.SIZE", "", 0, 0, run_disk_size, Requirement::query},
+    {"LOCATE", " name", 1, 1, run_locate, Requirement::query},
+    {"LOCK.QUERY", " name", 1, 1, run_lock_query, Requirement::query},
+    {"ORPHAN.LIST", " [NAME name|PREFIX prefix] [TXN id]", 0, 4, run_orphan_list,
+     Requirement::query},
     {"ORPHAN.PURGE", " [NAME name|PREFIX prefix] [TXN id]", 0, 4, run_orphan_purge},
     {"TXN.PREPARE", " global_id", 1, 1, run_transaction_prepare},
     {"TXN.ADOPT", " global_id", 1, 1, run_transaction_adopt},
-    {"PREPARED.LIST", " [PREFIX prefix]", 0, 2, run_prepared_list},
-    {"PREPARED.LOCKS", " global_id", 1, 1, run_prepared_locks},
+    {"PREPARED.LIST", " [PREFIX prefix]", 0, 2, run_prepared_list, Requirement::query},
+    {"PREPARED.LOCKS", " global_id", 1, 1, run_prepared_locks, Requirement::query},
     {"PREPARED.END", " global_id", 1, 1, run_prepared_end},
     {"TXN.SAVEPOINT", "", 0, 0, run_transaction_savepoint},
     {"TXN.ROLLBACK", " savepoint [INVALIDATE] [ORPHAN]", 1, 3, run_transaction_rollback},
@@ -102,7 +105,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"CONFIG", " GET parameter", 2, 2, run_config, Requirement::none},
     {"COMMAND", " [subcommand]...", 0, kAny, run_command_documentation, Requirement::none},
     {"CAPABILITIES", "", 0, 0, run_capabilities, Requirement::none},
-    {"ATTACH", " [lockspace]", 0, 1, run_attach},
+    {"ATTACH", " [lockspace]", 0, 1, run_attach, Requirement::query},
     {"QUIT", "", 0, 0, run_quit, Requirement::none},
 });
 
@@ -134,6 +137,22 @@ bool may_run_without_permission(ClientSession& session, const Command& command) 
          std::ranges::find(endings, command.run) != endings.end();
 }
 
+bool refuse_after_lock_loss(ClientSession& session, const Command& command) {
+  if (command.requirement < Requirement::member || !session.may_have_lost_locks()) [[likely]] {
+    return false;
+  }
+  const std::array releases{run_unlock, run_unlock_all, run_cancel, run_transaction_end};
+  if (session.get_locks().get_size() != 0 &&
+      std::ranges::find(releases, command.run) != releases.end()) {
+    return false;
+  }
+  session.get_writer().write_error(
+      "LOCKSLOST",
+      "this process may have lost locks with another connection, whose commands may have taken "
+      "effect, including this one; send SESSION.BEGIN as the first command of each transaction");
+  return true;
+}
+
 Progress refuse_command(ClientSession& session, StatusCode code,
                         RetryCause cause = RetryCause::none) {
   session.get_writer().write_error(code, cause);
@@ -153,6 +172,10 @@ Status validate_command(Arguments arguments) {
             fmt::format("wrong number of arguments: expected {}{}", command->name, command->usage)};
   }
   return {};
+}
+
+bool refuse_after_lock_loss(ClientSession& session, Arguments arguments) {
+  return refuse_after_lock_loss(session, *find_command(arguments.front()));
 }
 
 bool is_lock_command(Arguments arguments) {
@@ -175,8 +198,11 @@ Progress run_command(ClientSession& session, Arguments arguments) {
   }
   if (command->requirement != Requirement::none) {
     const ServerState& server = session.get_server();
-    if (session.report_fence()) {
+    if (session.report_fence() || session.may_block_rejoin()) {
       return refuse_command(session, StatusCode::fenced);
+    }
+    if (refuse_after_lock_loss(session, *command)) {
+      return Progress::done;
     }
     // The process may have been paused since this iteration began. The next one updates the flags,
     // and runs the command again.
@@ -184,7 +210,7 @@ Progress run_command(ClientSession& session, Arguments arguments) {
       return Progress::yielded;
     }
     if (server.is_membership_unconfirmed &&
-        (command->requirement == Requirement::member || !server.service)) {
+        (command->requirement != Requirement::request || !server.service)) {
       return Progress::blocked;
     }
     if (!server.service) {
@@ -196,6 +222,9 @@ Progress run_command(ClientSession& session, Arguments arguments) {
           !status.is_ok() && !may_run_without_permission(session, *command)) [[unlikely]] {
         return session.reply_with_status(status);
       }
+    }
+    if (command->requirement != Requirement::query) {
+      session.record_lock_use();
     }
   }
   return command->run(session, arguments.subspan(1));

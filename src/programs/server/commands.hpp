@@ -10,6 +10,8 @@ namespace interlock::server {
 Progress run_command(ClientSession& session, Arguments arguments);
 // Returns the error of run_command() for an unknown name or a wrong number of arguments.
 Status validate_command(Arguments arguments);
+// Replies LOCKSLOST and returns true if the valid command in `arguments` may rely on a lost lock.
+bool refuse_after_lock_loss(ClientSession& session, Arguments arguments);
 // Whether it is a short command on locks, which may run on the engine's thread.
 bool is_lock_command(Arguments arguments);
 // Makes the round trip of a later command in advance, if it has one that no client can observe.
@@ -85,6 +87,7 @@ Progress run_disk_size(ClientSession& session, Arguments arguments);
 // connection_commands.cpp
 Progress run_ping(ClientSession& session, Arguments arguments);
 Progress run_hello(ClientSession& session, Arguments arguments);
+Progress run_session_begin(ClientSession& session, Arguments arguments);
 Progress run_select(ClientSession& session, Arguments arguments);
 Progress run_config(ClientSession& session, Arguments arguments);
 Progress run_command_documentation(ClientSession& session, Arguments arguments);

@@ -34,7 +34,7 @@ void Connection::read_input() {
 void Connection::queue_command(Arguments arguments, std::size_t size) {
   session_.record_activity();
   if (const std::size_t discarded_size =
-          session_.get_block().queue_command(arguments, size, session_.get_writer())) {
+          session_.get_block().queue_command(arguments, size, session_)) {
     input_.consume(discarded_size);
     prefetch_cursor_ = {};
   }
@@ -77,11 +77,7 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
     if (is_wrong_thread(arguments)) {
       return Pause::wrong_thread;
     }
-    const Progress progress =
-        arguments.empty() ? Progress::done
-                          : repeat_guard_.run_command(
-                                session_, arguments,
-                                input_.get_bytes().substr(0, server.parser.get_command_size()));
+    const Progress progress = arguments.empty() ? Progress::done : run_command(session_, arguments);
     if (progress != Progress::done) {
       return progress == Progress::blocked ? Pause::command_blocked : Pause::slice_used;
     }
@@ -249,7 +245,7 @@ void Connection::fence() {
   session_.fence(/*has_unstarted_command=*/!input_.is_empty() || socket_.has_new_input());
 }
 
-bool Connection::terminate(std::string_view reason, TerminatedSockets& terminated_sockets) {
+bool Connection::terminate(std::string_view reason) {
   if (!socket_.is_open()) {
     return false;
   }
@@ -260,27 +256,12 @@ bool Connection::terminate(std::string_view reason, TerminatedSockets& terminate
   }
   session_.get_server().registry->mark_closed(session_.get_id());  // The push ends its requests.
   write_output();
-  const std::size_t lock_count = session_.get_client_lock_count();
-  if (!repeat_guard_.record_close(session_, has_undelivered_reply(), /*is_termination=*/true) &&
-      lock_count != 0 && !session_.allows_unguarded_writes()) {
-    terminated_sockets.add_socket(session_.get_id(), release_socket(), session_.get_process_id(),
-                                  lock_count);
-  } else {
-    close_socket();
-  }
+  close_socket();
   session_.close();
   return true;
 }
 
-// Unread output of RESP3 may be a push.
-bool Connection::has_undelivered_reply() {
-  RespWriter& writer = session_.get_writer();
-  return session_.has_pending_reply() ||
-         (!writer.is_resp3() && (!writer.get_buffer().is_empty() || socket_.has_peer_reset()));
-}
-
 void Connection::close_connection() {
-  repeat_guard_.record_close(session_, has_undelivered_reply(), /*is_termination=*/false);
   session_.get_server().registry->mark_closed(session_.get_id());
   close_socket();
   session_.close();

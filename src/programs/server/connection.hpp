@@ -6,8 +6,6 @@
 #include "base/wake_queue.hpp"
 #include "server/client_session.hpp"
 #include "server/client_socket.hpp"
-#include "server/repeat_guard.hpp"
-#include "server/terminated_sockets.hpp"
 
 namespace interlock::server {
 
@@ -23,8 +21,8 @@ class Connection {
 
   void record_readiness(std::uint32_t epoll_events) {
     socket_.record_readiness(epoll_events);
-    if (socket_.has_peer_shut_down()) [[unlikely]] {
-      repeat_guard_.record_hang_up(session_);
+    if (socket_.has_peer_closed()) [[unlikely]] {
+      session_.record_lock_loss();  // The successor's time slice may precede this connection's.
     }
   }
   // Makes one system call, if input is due.
@@ -51,7 +49,7 @@ class Connection {
   // Closes the socket, and leaves the locks alone.
   void close_socket() { release_socket(); }
   // Closes the connection as its client could. Returns false if it was closed already.
-  bool terminate(std::string_view reason, TerminatedSockets& terminated_sockets);
+  bool terminate(std::string_view reason);
 
   // Whether the connection is in the server's list of that name.
   bool is_runnable = false;
@@ -86,7 +84,6 @@ class Connection {
   void resume_after_write();
   posix::FileDescriptor release_socket();
   bool has_ended();
-  bool has_undelivered_reply();
   void close_connection();
 
   ClientSocket socket_;
@@ -94,7 +91,6 @@ class Connection {
   ByteQueue input_;
   InputCursor prefetch_cursor_;
   std::size_t max_command_count_ = 0;  // Of the current time slice.
-  RepeatGuard repeat_guard_;
   Pause pause_ = Pause::input_needed;
 };
 

@@ -64,6 +64,15 @@ Progress run_hello(ClientSession& session, Arguments arguments) {
   return Progress::done;
 }
 
+Progress run_session_begin(ClientSession& session, Arguments arguments) {
+  if (!arguments.empty() && !matches_keyword(arguments[0], "DEDICATED")) {
+    return session.reply_with_error(fmt::format(
+        "unknown SESSION.BEGIN option {}: expected DEDICATED", quote_argument(arguments[0])));
+  }
+  session.begin_scope(arguments.empty() ? SessionScope::transaction : SessionScope::connection);
+  return session.reply_with_status({});
+}
+
 Progress run_select(ClientSession& session, Arguments arguments) {
   const ServerState& server = session.get_server();
   SessionLockspace& lockspace = session.get_lockspace();

@@ -74,9 +74,6 @@ void ConnectionSet::schedule_connection(Connection& connection) {
 }
 
 void ConnectionSet::record_readiness(ConnectionId id, std::uint32_t epoll_events) {
-  if (terminated_sockets_.handle_readiness(id)) [[unlikely]] {
-    return;
-  }
   if (Connection* connection = find_connection(id)) {
     connection->record_readiness(epoll_events);
     schedule_connection(*connection);
@@ -151,7 +148,7 @@ bool ConnectionSet::terminate_connection(ConnectionId id, std::string_view reaso
   const std::string label = quote_text(escape_bytes(session.get_label()));
   const std::size_t lock_count = session.get_locks().get_size();
   terminated_.emplace(session.keep_locks_for_lease(), id);
-  if (!connection->terminate(reason, terminated_sockets_)) {
+  if (!connection->terminate(reason)) {
     return false;
   }
   termination_log_.log_warning(
@@ -177,7 +174,6 @@ void ConnectionSet::terminate_idle_transactions(Duration timeout) {
 }
 
 void ConnectionSet::run_round() {
-  server_.interrupted_commands.record_time(server_.now);
   while (!terminated_.empty() && terminated_.begin()->first <= server_.now) {
     if (Connection* connection =
             find_connection(terminated_.extract(terminated_.begin()).mapped())) {

@@ -13,7 +13,6 @@
 #include "server/connection.hpp"
 #include "server/io_thread_pool.hpp"
 #include "server/runnable_connections.hpp"
-#include "server/terminated_sockets.hpp"
 
 namespace interlock::server {
 
@@ -74,7 +73,6 @@ class ConnectionSet {
 
   ServerState& server_;
   int epoll_;
-  TerminatedSockets terminated_sockets_{server_, epoll_};
   admin::RateLimitedLog termination_log_{*server_.logger};
   IoThreadPool io_threads_;  // Outlives the connections.
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Connection>> connections_;

@@ -56,6 +56,7 @@ Progress run_disk_write(ClientSession& session, Arguments arguments) {
 
 Progress run_disk_unguarded(ClientSession& session, Arguments /*arguments*/) {
   session.allow_unguarded_writes();
+  session.begin_scope(SessionScope::connection);  // Its client never reconnects.
   return session.reply_with_status({});
 }
 

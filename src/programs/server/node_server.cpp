@@ -7,12 +7,14 @@
 
 #include <array>
 #include <csignal>
+#include <thread>
 
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "config/agent_options.hpp"
 #include "config/cluster_config.hpp"
 #include "config/key_file.hpp"
+#include "posix/clock.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/files.hpp"
 #include "posix/scheduling.hpp"
@@ -239,12 +241,20 @@ class NodeServer {
 
   Status start_listening() {
     detail::SocketListener& listener = listener_.emplace();
+    // The previous incarnation has departed, so it grants nothing to a process that starts later.
+    // One that has waited for the socket must get a start time above this one.
+    state_.lock_losses.record_restart(posix::read_boot_clock());
+    std::this_thread::sleep_for(get_start_time_resolution());
     INTERLOCK_RETURN_IF_ERROR(listener.publish_pid_file(options_.pid_file));
     INTERLOCK_RETURN_IF_ERROR(listener.publish_socket(options_.socket_file, options_.sessions));
     return watch_descriptor(listener.get_descriptor(), kListenerTag);
   }
 
   void update_membership_flags() {
+    if (const std::uint64_t count = state_.rejoin_count;
+        std::exchange(rejoin_count_, count) != count) {
+      state_.fence_time = posix::read_boot_clock();
+    }
     const bool is_lease_valid = state_.service && state_.service->node.is_lease_valid();
     if (state_.service && state_.is_lease_valid && !is_lease_valid) {
       now_ = std::chrono::steady_clock::now();  // The old value may precede a pause.
@@ -276,8 +286,7 @@ class NodeServer {
       }
     }
     // A connection that its client has replaced must close before the new one runs a command.
-    if (!sockets.empty()) {
-      poll_sockets(Duration::zero());
+    while (!sockets.empty() && poll_sockets(Duration::zero()) == socket_events_.size()) {
     }
     for (posix::FileDescriptor& socket : sockets) {
       connections_.add_connection(std::move(socket));
@@ -312,6 +321,7 @@ class NodeServer {
   MonotonicTime next_idle_check_time_;
   MonotonicTime next_trim_time_;
   MonotonicTime next_socket_poll_time_;
+  std::uint64_t rejoin_count_ = 0;  // At state_.fence_time.
   bool is_stop_requested_ = false;
   Status result_;
 };

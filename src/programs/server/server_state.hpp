@@ -11,7 +11,7 @@
 
 #include "admin/connection_registry.hpp"
 #include "base/time.hpp"
-#include "server/interrupted_commands.hpp"
+#include "server/lock_losses.hpp"
 #include "server/resp_parser.hpp"
 #include "server/server_lockspaces.hpp"
 
@@ -29,7 +29,8 @@ struct ServerState {
   std::unique_ptr<LockService> service;  // Of the default lockspace. Null while the node rejoins.
   ServerLockspaces lockspaces;
   RespParser parser;
-  InterruptedCommands interrupted_commands;
+  LockLosses lock_losses;
+  MonotonicTime fence_time;  // On the boot clock: when the node noticed its latest fence.
 
   // These three are updated once per event-loop iteration.
   MonotonicTime now;

@@ -1,4 +1,4 @@
-# case: SOCK-8 @race
+# case: SOCK-8
 """With a fence agent, a socket client that was idle at an eviction keeps its node from rejoining.
 
 The node rejoins only once its client processes have ended, and "a database must exit when it gets

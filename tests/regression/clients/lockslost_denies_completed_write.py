@@ -1,4 +1,4 @@
-# case: SOCK-7 @race
+# case: SOCK-7
 """LOCKSLOST says that a DISK.WRITE has not run, although its first attempt has changed the disk.
 
 redis-rb, with its default settings, increments a counter under EX. The disk service pauses for

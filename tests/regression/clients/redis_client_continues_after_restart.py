@@ -1,4 +1,4 @@
-# case: SOCK-6 @race
+# case: SOCK-6
 """A stock Redis client continues without its locks after a restart of its node, and sells twice.
 
 The client has default settings. It holds PR on a seat, and reads that it is free. Its node is

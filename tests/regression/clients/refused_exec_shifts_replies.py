@@ -1,9 +1,9 @@
-# case: SOCK-2 @race
+# case: SOCK-2
 """LOCKSLOST for a repeated EXEC is an additional reply, which shifts all later ones by one.
 
 redis-rb holds a lock and has a read timeout of 0.5 s. The node pauses for 0.7 s, which evicts
 nobody, while redis-rb sends MULTI, LEASE and EXEC. It times out, reconnects and repeats them.
-After any error it restarts its transaction with UNLOCKALL. It then sends a try-lock for a name
+After a refusal it restarts its transaction with SESSION.BEGIN. It then sends a try-lock for a name
 that another node holds in EX. Expected: the repeated block fails, and the try-lock gets CONFLICT.
 
 --control sends LEASE without MULTI and EXEC.
@@ -23,7 +23,7 @@ def run_step(client)
   puts "success #{yield}"
 rescue Redis::BaseError => error
   puts error.message.split.first
-  client.call("UNLOCKALL")
+  client.call("SESSION.BEGIN") if error.message.match?(/LOCKSLOST|EXECABORT/)
 end
 client.call("LOCK", "fare", "PR")
 puts "locked"

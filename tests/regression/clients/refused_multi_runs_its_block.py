@@ -1,4 +1,4 @@
-# case: SOCK-1 @race
+# case: SOCK-1
 """After LOCKSLOST for MULTI, the commands of the block run at once, without the lost locks.
 
 redis-rb, with its default settings, holds PR on a seat and reads that it is free. The node

@@ -1,4 +1,4 @@
-# case: SOCK-5 @race
+# case: SOCK-5
 """On a RESP3 connection, a command whose reply was written but never delivered is not recorded.
 
 A client caches a page under PR, and another waits for EX. The node pauses for 0.7 s, which evicts

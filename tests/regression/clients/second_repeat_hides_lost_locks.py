@@ -1,4 +1,4 @@
-# case: SOCK-4 @race
+# case: SOCK-4
 """A repeat that has itself timed out consumes the record, so the next repeat runs without locks.
 
 redis-py has a read timeout of 0.3 s and three retries. It holds PR on a seat and reads that it is
@@ -29,6 +29,7 @@ def run_trial(cluster, offset):
     client = redis.Redis(
         unix_socket_path=str(cluster.directory / "node-0.sock"), single_connection_client=True,
         socket_timeout=READ_TIMEOUT_S, retry_on_timeout=True, retry=Retry(NoBackoff(), 3))
+    client.execute_command("SESSION.BEGIN")  # This process has lost locks in earlier trials.
     client.execute_command("LOCK", name, "PR")
     assert client.execute_command("DISK.READ", offset, 1) == b"\0"
     seller = cluster.connect(1)

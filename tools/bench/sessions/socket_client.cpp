@@ -27,7 +27,7 @@ class SocketClient final : public BlockingClient {
  public:
   explicit SocketClient(const std::filesystem::path& socket_file)
       : context_(redisConnectUnix(socket_file.c_str()), redisFree) {
-    if (run_command({"PING"}) != StatusCode::ok) {
+    if (run_command({"SESSION.BEGIN", "DEDICATED"}) != StatusCode::ok) {
       throw Failure("the node accepts no more connections");
     }
   }

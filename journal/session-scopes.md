@@ -1,0 +1,41 @@
+# Lost locks as a state of the client's process
+
+It replaces the comparison of repeated commands in [redis-libraries.md](redis-libraries.md), which missed five ways to reconnect (SOCK-1 to SOCK-7).
+
+## Invariant
+
+A lock or disk command starts only if its connection is in a scope that `SESSION.BEGIN` has opened, or its process cannot have had another connection with locks that has ended.
+
+It holds for any timing, because no step compares a delay, a command or a count:
+
+1. `ClientSession::close` records the loss before it releases a lock. So nobody else gets the lock before every other connection of the process, older or newer, is refused.
+2. Nothing clears a loss. `SESSION.BEGIN` changes only its own connection, and only until that transaction ends, so a pool passes no acknowledgement on.
+3. A process that an earlier run has served started before this run took over the socket. That needs no file, so it also covers a crash, an empty disk and the restart from 0.5.0.
+4. A process whose start time the node cannot read counts as older than everything. All processes outside its PID namespace are such.
+
+It assumes that the successor is in the same process, and that one connection carries one transaction at a time. A proxy that forks per connection breaks the first,
+and tasks that share a connection break the second, which their `UNLOCKALL`s do without any fault too.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Require the command on every connection | Safe, also behind a forking proxy. It breaks `redis-cli`, and every program, at once. |
+| Clear the process's loss at its first acknowledgement, or count losses | Another thread's reconnection passes. |
+| Refuse only newer connections | A pool that drops a dead connection continues on an older, idle one. |
+| An acknowledgement that lasts for the connection | The pool hands that connection to the thread that has lost its locks. It remains as `DEDICATED`, for clients without pools. |
+| No loss if the connection had released its locks, and read every reply | An event loop that stalls reads the replies of `LOCK.ATLEAST`, `DISK.WRITE`, `UNLOCKALL`, then times out, and repeats them without the earlier PR lock. The node cannot see a pipeline's bounds. |
+| A file of the processes with locks | 0.5.0 wrote none, and it can be lost or unwritable. |
+| Any end of a connection that has used locks, and the process's start time (chosen) | |
+
+## Cost
+
+A program needs `SESSION.BEGIN` if it opens a second connection after closing one, even without a fault, or if it is older than its node. The command can share a pipeline with the first `LOCK`.
+A connection outside a scope reads `/proc` once, and makes one hash lookup per command, in place of the hash of its bytes. A node starts 10 ms later.
+
+## Fault test
+
+`tests/test_socket_library_faults.py` books seats with redis-py, redis-rb and node-redis.
+
+It first hung. The wrong guess was that node-redis keeps its queue after a reconnection. Its parser (4.5.1) keeps a partial array through one, and then never completes another reply.
+The node sends the array of `EXEC` as its commands complete, so a kill can cut it. That is a hang and no wrong reply, and the test's program opens a new client after such an error.
