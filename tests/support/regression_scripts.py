@@ -16,6 +16,7 @@ from support.namespaces import Namespace
 REGRESSION_DIRECTORY = REPOSITORY / "tests/regression"
 MODULE_PATH = ":".join(str(REPOSITORY / name) for name in
                        ("tests/regression/fixtures", "tests", "python"))
+VERSION_7_RELEASE = REPOSITORY / "build-revisions/d512dc2c"  # scripts/test builds it.
 CPUS_PER_WORKER = 4
 TIMEOUT_S = 300
 MANUAL_TIMEOUT_S = 1200
@@ -60,7 +61,8 @@ def run_script(script_path, arguments=(), timeout_s=TIMEOUT_S):
              "taskset", "--cpu-list", ",".join(map(str, get_worker_cpu_ids())),
              "unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh",
              sys.executable, script_path, *arguments],
-            env={**os.environ, "PYTHONPATH": MODULE_PATH, "INTERLOCK_BINARY": str(BINARY)},
+            env={"INTERLOCK_PREVIOUS_RELEASE": str(VERSION_7_RELEASE), **os.environ,
+                 "PYTHONPATH": MODULE_PATH, "INTERLOCK_BINARY": str(BINARY)},
             cwd=REPOSITORY, stdin=subprocess.DEVNULL, stdout=output_file, stderr=output_file,
             start_new_session=True)
         output_file.seek(0)

@@ -29,6 +29,8 @@ REPORTS = [["status"], ["locks"], ["waits"], ["waits", "--since", "1m"], ["block
            ["deadlocks"], ["events"], ["prepared"], ["purge", "--prefix", "orphan/"],
            ["top", "--interval", "100"]]
 
+HAS_NEW_LAYOUT = NEW.get_session_layout() != OLD.get_session_layout()
+
 probe_numbers = itertools.count()
 
 
@@ -63,7 +65,7 @@ class MixedCluster:
         else:
             # A node that has rejoined after a crash is demoted for a while.
             result = NEW.run_operator(self.cluster, "quiesce", node_id, "--force")
-            assert ("is safe to stop" in result.stdout) == (self.node_releases[node_id] is NEW)
+            assert "is safe to stop" in result.stdout
             assert self.cluster.stop_node(node_id) == 0
         self.cluster.binary = release.binary
         self.node_releases[node_id] = release
@@ -104,7 +106,7 @@ def verify_clients(mixed, node_id):
                        env={**os.environ, "PYTHONPATH": release.source_directory / "python"},
                        timeout=TIMEOUT, check=True)
         with start_attached_probe(release, mixed.cluster, node_id) as run_calls:
-            if release is NEW and mixed.node_releases[node_id] is OLD:
+            if HAS_NEW_LAYOUT and release is NEW and mixed.node_releases[node_id] is OLD:
                 assert run_calls().endswith("upgrade the node first")
             else:
                 assert run_calls() == "ok"
@@ -132,7 +134,7 @@ def verify_interventions(release, cluster, node_id):
     # This command attaches.
     arguments = ["adopt-prepared", "intervention", "--socket", cluster.get_socket_file(node_id),
                  "--", "true"]
-    if release is NEW:
+    if HAS_NEW_LAYOUT and release is NEW:
         assert "upgrade the node first" in NEW.run_program(*arguments).stderr
     wait_until(lambda: OLD.run_program(*arguments).returncode == 0, "the command adopts the locks")
     release.run_operator(cluster, "end-prepared", "intervention")
@@ -149,7 +151,7 @@ def verify_mixed_status(mixed):
     assert [node["release"] for node in status["nodes"]] == [
         release.get_version() for release in mixed.node_releases.values()]
     assert [(group["is_current"], group["process_count"])
-            for group in status["nodes"][0]["attached_processes"]] == [(False, 1)]
+            for group in status["nodes"][0]["attached_processes"]] == [(not HAS_NEW_LAYOUT, 1)]
     assert not json.loads(OLD.run_operator(
         mixed.cluster, "upgrade", "status", "--json").stdout)["blockers"]
     # Each release's commands act on a node of the other release.
@@ -206,11 +208,12 @@ def verify_refused_rollback(cluster):
     cluster.wait_for_members([0, 1])
 
 
-@pytest.mark.parametrize("create_mixed_cluster", [create_fault_cluster, create_voter_cluster],
-                         ids=["disk", "voters"])
-def test_upgrade_rollback_and_finalization(create_mixed_cluster, tmp_path):
+@pytest.mark.parametrize("create_mixed_cluster, protocol_version", [
+    (create_fault_cluster, 8), (create_voter_cluster, 8), (create_fault_cluster, 7),
+], ids=["disk", "voters", "unfinalized"])
+def test_upgrade_rollback_and_finalization(create_mixed_cluster, protocol_version, tmp_path):
     with create_mixed_cluster(3, TIMING) as cluster:
-        cluster.start()
+        cluster.set_initial_protocol_version(protocol_version).start()
         prepared_load = PreparedLoad(cluster, seed=1)
         with CounterLoad(cluster) as counter_load, prepared_load.run_sessions():
             mixed = MixedCluster(cluster, counter_load, prepared_load)

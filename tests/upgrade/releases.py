@@ -17,6 +17,10 @@ class Release:
     def get_version(self):
         return self.run_program("--version").stdout.split()[1]
 
+    def get_session_layout(self):
+        files = (self.source_directory / "tests/session_layout").glob("[0-9]*.txt")
+        return max(int(file.stem) for file in files)
+
     def run_program(self, *arguments):
         return subprocess.run([self.binary, *map(str, arguments)], capture_output=True, text=True,
                               timeout=2 * TIMEOUT, check=False)
