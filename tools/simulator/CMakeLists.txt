@@ -55,6 +55,7 @@ interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orph
 interlock_add_test(prepared_transaction SHARDS 4
                    SOURCES tests/power_cut_test.cpp tests/prepared_random_test.cpp
                            tests/prepared_transaction_test.cpp tests/adoption_limit_test.cpp
+                           tests/persistent_identity_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp
                    LIBRARIES interlock_simulator Threads::Threads)

@@ -8,7 +8,7 @@ from interlock.core.client_calls import check_active, end_transaction, run_query
 from interlock.core.protocol import Protocol
 from interlock.core.query_calls import LockDetails, parse_locks
 from interlock.core.state import NO_OWNER, LockState, RequestState, TransactionState
-from interlock.errors import CommandError, ConflictError
+from interlock.errors import CommandError, ConflictError, TryAgainError
 from interlock.key_range import parse_range
 from interlock.modes import Mode
 
@@ -33,8 +33,9 @@ def prepare_transaction(transaction: TransactionState, global_id: str | bytes) -
             yield from check_active(transaction)
             yield ("TXN.PREPARE", global_id)
             transaction.is_prepared = True
-        except (CommandError, ConflictError):
-            transaction.unrefused_prepare_count -= 1
+        except (CommandError, ConflictError, TryAgainError) as error:
+            if not isinstance(error, TryAgainError) or error.cause == "limit":
+                transaction.unrefused_prepare_count -= 1
             raise
 
     transaction.unrefused_prepare_count += 1

@@ -24,7 +24,7 @@ ClientTransaction::ClientTransaction(std::shared_ptr<ClientSession> session,
 
 Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
     Client& client, std::optional<TransactionId> joined_id, const TransactionOptions& options,
-    NoticeTarget notice_target) {
+    NoticeTarget notice_target, bool is_adoption) {
   INTERLOCK_RETURN_IF_ERROR(client.check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_label(options.label));
   INTERLOCK_RETURN_IF_ERROR(validate_joined_id(joined_id));
@@ -33,8 +33,10 @@ Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
     return Status(RetryCause::not_member, "the node is leaving the cluster; use another node");
   }
   const std::shared_ptr<ClientSession>& session = client.share_session();
-  INTERLOCK_RETURN_IF_ERROR(
-      session->check_capacity(client.get_page().transaction_capacity, 1, "max_transaction_count"));
+  if (!is_adoption) [[likely]] {
+    INTERLOCK_RETURN_IF_ERROR(session->check_capacity(client.get_page().transaction_capacity, 1,
+                                                      "max_transaction_count"));
+  }
   std::unique_ptr<ClientTransaction> transaction(
       new ClientTransaction(session, options.victim_cost, notice_target));
   transaction->id_ = joined_id.value_or(
@@ -43,6 +45,7 @@ Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
   transaction->handle_ = session->take_handle();
   client.get_handles().store_record(transaction->handle_, HandleState::transaction);
   transaction->is_joined_ = joined_id.has_value();
+  transaction->is_adoption_ = is_adoption;
   session->add_local_transactions(1);
   if (joined_id || !options.label.empty() || options.victim_cost != 0 || notice_target.port != 0 ||
       client.get_page().transaction_capacity.is_low()) {
@@ -71,6 +74,7 @@ void ClientTransaction::announce(ClientSession& session, std::string_view label)
   }
   session.add_local_transactions(-1);
   session.submit_operation({.type = OperationType::begin_transaction,
+                            .flags = static_cast<std::uint16_t>(is_adoption_ ? kAdoptionFlag : 0),
                             .notice_port = notice_target_.port,
                             .notice_context = encode_context(notice_target_.context),
                             .lock = is_joined_ ? id_.origin : 0,
@@ -136,6 +140,13 @@ Status ClientTransaction::roll_back_to(Savepoint savepoint, const UndoFunction& 
   if (!savepoints_) {
     return SavepointLog().begin_rollback(savepoint);
   }
+  if (savepoints_->precedes_prepare(savepoint)) [[unlikely]] {
+    const Result<bool> is_prepared = query_prepared_state();
+    INTERLOCK_RETURN_IF_ERROR(is_prepared.get_status());
+    if (*is_prepared) {
+      return SavepointLog::make_prepared_error(savepoint);
+    }
+  }
   INTERLOCK_RETURN_IF_ERROR(savepoints_->begin_rollback(savepoint));
   const Client::FailureGuard failure_guard(get_client());
   undo(*savepoints_);
@@ -194,6 +205,9 @@ Status ClientTransaction::submit_prepare(ClientSession& session, Operation opera
   announce(session);
   transfer_fast_locks(session);
   may_be_prepared_ = true;
+  if (savepoints_) {
+    savepoints_->record_prepare();
+  }
   operation.type = OperationType::prepare_transaction;
   operation.transaction = handle_;
   session.submit_operation(operation, global_id);
@@ -203,6 +217,17 @@ Status ClientTransaction::submit_prepare(ClientSession& session, Operation opera
 Status ClientTransaction::bind_global_id(std::string_view global_id) {
   may_be_prepared_ = true;
   return submit_operation({.type = OperationType::bind_global_id, .flags = kReplyFlag}, global_id);
+}
+
+// A node of an earlier release refuses the question with invalid_argument.
+Result<bool> ClientTransaction::query_prepared_state() const {
+  ClientSession& session = *get_client().get_session();
+  const Status status =
+      session.call_engine({.type = OperationType::get_lock_state, .transaction = handle_});
+  if (status.is_ok()) {
+    return session.get_reply<LockStateReply>().is_persistent;
+  }
+  return status.get_code() == StatusCode::invalid_argument ? Result(false) : status;
 }
 
 Result<bool> ClientTransaction::end(ClientSession& session, Operation operation) {

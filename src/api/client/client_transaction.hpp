@@ -20,11 +20,13 @@ struct NoticeTarget {
 // fast locks submits nothing. Thread-safe. Its mutex is not held while a request waits for a lock.
 class ClientTransaction {
  public:
-  // Implements Node::begin_transaction() and Node::join_transaction().
+  // Implements Node::begin_transaction() and Node::join_transaction(). For `is_adoption`, see
+  // TransactionRequest.
   static Result<std::unique_ptr<ClientTransaction>> begin(Client& client,
                                                           std::optional<TransactionId> joined_id,
                                                           const TransactionOptions& options,
-                                                          NoticeTarget notice_target);
+                                                          NoticeTarget notice_target,
+                                                          bool is_adoption = false);
 
   Client& get_client() const { return home_session_->get_client(); }
   TransactionId get_id() const { return id_; }
@@ -62,7 +64,9 @@ class ClientTransaction {
   Status submit_prepare(ClientSession& session, Operation operation, std::string_view global_id);
   // Restricts the later adoptions to the locks of that prepared transaction.
   Status bind_global_id(std::string_view global_id);
-  // Whether either has been called.
+  // Asks the engine. Also true while a prepare is unanswered.
+  Result<bool> query_prepared_state() const;
+  // Whether submit_prepare() or bind_global_id() has been called.
   bool may_be_prepared() const { return may_be_prepared_; }
   bool may_have_persistent_lock() const {
     return may_be_prepared_ || get_client().uses_persistence();
@@ -109,6 +113,7 @@ class ClientTransaction {
   bool is_announced_ = false;
   bool is_admitted_ = false;
   bool is_joined_ = false;
+  bool is_adoption_ = false;
   bool has_used_fast_slot_ = false;
   std::array<std::uint64_t, SessionBlock::kFastSlotCount / 64> fast_slot_masks_{};
   // A Bloom filter of the names on which the transaction may have a lock.

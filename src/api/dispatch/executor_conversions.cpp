@@ -213,6 +213,9 @@ Mode OperationExecutor::get_application_mode(PoolIndex index) {
 }
 
 Result<LockStateReply> OperationExecutor::get_lock_state() {
+  if (operation_.lock == 0 && operation_.transaction != 0) {
+    return LockStateReply{.is_persistent = engine_.is_prepared(get_transaction())};
+  }
   if (get_lock() == LockId::none) {
     return make_unknown_lock_error(LockId{operation_.lock});
   }

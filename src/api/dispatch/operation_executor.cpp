@@ -563,7 +563,8 @@ Status OperationExecutor::acknowledge_release() {
                                  .victim_cost = static_cast<std::uint32_t>(operation_.size),
                                  .notice_target = notice_target,
                                  .sequence = id.sequence,
-                                 .lockspace = client_.lockspace});
+                                 .lockspace = client_.lockspace,
+                                 .is_adoption = operation_.has_flag(kAdoptionFlag)});
   if (started.is_ok()) {
     binding.type = BindingType::transaction;
     binding.set_transaction(started->handle);

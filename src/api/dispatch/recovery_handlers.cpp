@@ -45,7 +45,7 @@ Status RecoveryHandlers::complete_recovery(const ClientState& client, MemberId m
     INTERLOCK_RETURN_IF_ERROR(engine_.complete_recovery(member));
     recoveries_.erase(failed);
   } else {
-    recovery = {recovery.awaited_lockspaces & ~own_bit, true};
+    recovery = {recovery.awaited_lockspaces & ~own_bit, recovery.completed_lockspaces | own_bit};
     engine_.complete_recovery_part(member, client.lockspace);
   }
   feeds_[client.lockspace].record_recovery(failed);
@@ -83,9 +83,16 @@ bool RecoveryHandlers::is_running() const {
   bool has_delivered_request = false;
   feeds_.visit_values(
       [&](const MembershipFeed& feed) { has_delivered_request |= feed.has_delivered_recovery(); });
+  const auto has_running_repair = [this](const auto& entry) {
+    for (LockspaceMask mask = entry.second.completed_lockspaces; mask != 0; mask &= mask - 1) {
+      if (engine_.has_adopted_write_lock(std::countr_zero(mask))) {
+        return true;
+      }
+    }
+    return false;
+  };
   return has_delivered_request || has_subscribers() ||
-         std::ranges::any_of(recoveries_,
-                             [](const auto& entry) { return entry.second.has_completed_part; });
+         std::ranges::any_of(recoveries_, has_running_repair);
 }
 
 }  // namespace interlock::detail

@@ -28,13 +28,14 @@ class RecoveryHandlers {
 
   // Whether each lockspace with a handler has a subscriber.
   bool has_subscribers() const;
-  // Also true while some handler may act on a request, or has completed only its own part.
+  // Also true while some handler may act on a request, or has completed only its own part and
+  // still repairs. Another node would request that part again.
   bool is_running() const;
 
  private:
   struct Recovery {
     LockspaceMask awaited_lockspaces = 0;
-    bool has_completed_part = false;
+    LockspaceMask completed_lockspaces = 0;
   };
 
   LockspaceMask get_handled_lockspaces() const;

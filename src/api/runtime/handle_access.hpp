@@ -14,6 +14,11 @@ struct HandleAccess {
   // Needs a handle that is not empty.
   static ClientTransaction& get_state(Transaction& transaction) { return *transaction.state_; }
   static Result<Node> make_opened_node(Result<std::unique_ptr<Runtime>> runtime);
+  static Transaction make_transaction(std::unique_ptr<ClientTransaction> state) {
+    Transaction transaction;
+    transaction.state_ = std::move(state);
+    return transaction;
+  }
   static Node make_attached_node(std::shared_ptr<Client> client);
 
   // Returns null for null, and an error unless `transaction` is of `client`.

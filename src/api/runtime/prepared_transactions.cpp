@@ -7,6 +7,22 @@
 
 namespace interlock {
 
+Result<Transaction> begin_adoption(Node& node, TransactionId id,
+                                   const TransactionOptions& options) {
+  using detail::HandleAccess;
+  detail::Client& client = HandleAccess::get_client(node);
+  const auto target =
+      HandleAccess::get_target(client, options.notice_queue, options.notice_context);
+  INTERLOCK_RETURN_IF_ERROR(target.get_status());
+  auto state = detail::ClientTransaction::begin(client, id, options, *target, /*is_adoption=*/true);
+  INTERLOCK_RETURN_IF_ERROR(state.get_status());
+  return HandleAccess::make_transaction(*std::move(state));
+}
+
+Result<bool> query_prepared_state(Transaction& transaction) {
+  return detail::HandleAccess::get_state(transaction).query_prepared_state();
+}
+
 Status bind_global_id(Transaction& transaction, std::string_view global_id) {
   return detail::HandleAccess::get_state(transaction).bind_global_id(global_id);
 }
@@ -42,7 +58,8 @@ Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view glo
   INTERLOCK_RETURN_IF_ERROR(check_adoptable(*orphans));
   TransactionOptions joined_options = options;
   joined_options.label = options.label.empty() ? orphans->front().label : options.label;
-  Result<Transaction> transaction = join_transaction(orphans->front().transaction, joined_options);
+  Result<Transaction> transaction =
+      begin_adoption(*this, orphans->front().transaction, joined_options);
   INTERLOCK_RETURN_IF_ERROR(transaction.get_status());
   INTERLOCK_RETURN_IF_ERROR(bind_global_id(*transaction, global_id));
 

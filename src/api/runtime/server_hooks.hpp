@@ -88,6 +88,10 @@ Result<bool> submit_label(CompletionQueue& queue, Transaction& transaction, std:
 Status bind_global_id(Transaction& transaction, std::string_view global_id);
 // The transaction has all those locks, so its later adoptions may take any orphan.
 void finish_adoption(Transaction& transaction);
+// As Node::join_transaction(), for such an adoption, which no quota refuses.
+Result<Transaction> begin_adoption(Node& node, TransactionId id, const TransactionOptions& options);
+// Whether the transaction is prepared, or its prepare is unanswered.
+Result<bool> query_prepared_state(Transaction& transaction);
 
 // The ticket of a savepoint that is created now.
 std::uint64_t get_next_ticket(CompletionQueue& queue);

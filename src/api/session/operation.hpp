@@ -86,7 +86,7 @@ enum class OperationType : std::uint8_t {
   // payload (name).
   take_query_result,     // argument (port), size (key) -> QueryResultReply.
   discard_query_result,  // argument (port), size (key).
-  get_lock_state,        // lock -> LockStateReply.
+  get_lock_state,        // lock -> LockStateReply. Or transaction -> is_persistent, if prepared.
   withdraw_conversion,   // lock, argument (request number), size (1: ends only its persistence).
   // lock. The application has an adoption, or a conversion between CW and PR. With argument 1, it
   // will never receive that adoption.

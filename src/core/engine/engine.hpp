@@ -86,6 +86,8 @@ class Engine {
   // its persistent locks end in one record of the log. A second call, with an empty `global_id`,
   // ends the former.
   Status bind_global_id(TransactionHandle transaction, std::string_view global_id);
+  // Also true while its prepare is unanswered.
+  bool is_prepared(TransactionHandle transaction) const;
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
   void prefetch_records(TransactionHandle transaction, std::string_view name) const;
   Result<LockId> request_lock(const LockRequest& request);
@@ -131,6 +133,8 @@ class Engine {
   Status complete_recovery(MemberId member);
   // The handler of `lockspace` is done with `member`, but that of another lockspace is not.
   void complete_recovery_part(MemberId member, LockspaceId lockspace);
+  // Whether that handler may still be repairing under a lock that it has adopted.
+  bool has_adopted_write_lock(LockspaceId lockspace);
   // Whether a recovery_requested awaits complete_recovery(). That counts as a write lock.
   bool has_running_recovery() const;
   // Whether an acknowledged release or a change of the log is incomplete. It can outlast its lock.

@@ -4,6 +4,9 @@
 // persistent lock only if those identify one. Otherwise it gets a plain lock, and each persistent
 // lock becomes an orphan later: an extra orphan can be purged, but a lost lock cannot be restored.
 // It never replaces a prepared lock, since the end of the handler's transaction would release that.
+//
+// A recovery must be able to finish, so its handler's lock is granted beside two kinds of orphan: a
+// prepared lock that awaits this very recovery, and any lock on a page that may need a repair.
 #include "keeper/keeper_tables.hpp"
 
 namespace interlock {
@@ -17,7 +20,9 @@ class ClaimSelector {
   KeeperReply select_lock() {
     const KeeperOutcome outcome = request_.is_by_handler ? select_retained_lock() : select_orphan();
     if (outcome != KeeperOutcome::ok || selected_lock_ == 0) {
-      return {.outcome = outcome, .is_beside_orphans = is_beside_orphans_};
+      return {.outcome = outcome,
+              .is_beside_orphans = is_beside_orphans_,
+              .guard_digest = {guard_digest_}};
     }
     const StoredLock stored = store_.get_lock(selected_lock_);
     MemberId predecessor = MemberId::none;
@@ -29,7 +34,8 @@ class ClaimSelector {
     custody_.add_claim(stored.id, {{sender_, request_.lock}, request_.handle, predecessor});
     store_.move_to_back(selected_lock_);
     return {.claim = ClaimedLock{stored.id, get_transaction(selected_lock_),
-                                 tables_.guards.find_guard(selected_lock_)}};
+                                 tables_.guards.find_guard(selected_lock_)},
+            .guard_digest = {guard_digest_}};
   }
 
  private:
@@ -41,9 +47,9 @@ class ClaimSelector {
   }
 
   bool visit_overlapping_locks(Mode mode, const LockStore::Visitor& visit) {
-    return store_.visit_name(request_.name, mode, [&](PoolIndex lock) {
+    return store_.visit_overlapping(request_.name, range_, mode, [&](PoolIndex lock) {
       ++tables_.visited_count;
-      return !store_.get_lock(lock).range.overlaps(range_) || visit(lock);
+      return visit(lock);
     });
   }
   // Only a lock with the request's range can be adopted.
@@ -121,6 +127,17 @@ class ClaimSelector {
     return request_.is_joined && get_transaction(lock) == request_.transaction;
   }
 
+  // Returns the recovery of the handler whose member may have kept the orphan `lock`, or
+  // MemberId::none.
+  MemberId find_keeper_recovery(PoolIndex lock) const {
+    const auto keeper = std::ranges::find_if(request_.recoveries, [this](MemberId member) {
+      return member < tables_.context.self && is_recovering(member);
+    });
+    return keeper != request_.recoveries.end() && custody_.is_kept_by_departure(lock)
+               ? *keeper
+               : MemberId::none;
+  }
+
   // Returns the recovery of the handler to which `lock` belongs, or MemberId::none. Only its
   // transaction identifies an orphan that a failed keeper kept, which is in none of its logs.
   MemberId find_recovery(PoolIndex lock) const {
@@ -134,13 +151,56 @@ class ClaimSelector {
     if (is_recovering(state.predecessor)) {
       return state.predecessor;
     }
-    const auto keeper = std::ranges::find_if(request_.recoveries, [this](MemberId member) {
-      return member < tables_.context.self && is_recovering(member);
-    });
-    return keeper != request_.recoveries.end() && custody_.is_kept_by_departure(lock) &&
-                   is_own_lock(lock)
-               ? *keeper
-               : MemberId::none;
+    return is_own_lock(lock) ? find_keeper_recovery(lock) : MemberId::none;
+  }
+
+  bool can_pass_orphans() const { return tables_.context.view.protocol_version >= 9; }
+  bool may_repair_page() const {
+    return can_pass_orphans() && can_write_value(request_.mode) && range_.is_whole();
+  }
+  // Whether `lock` is prepared, and nobody can adopt or end it before the handler has completed.
+  // The handler needs one that a failed keeper only kept for nothing but a page.
+  bool is_prepared_behind_handler(PoolIndex lock) const {
+    return can_pass_orphans() && custody_.is_prepared(lock) &&
+           (find_recovery(lock) != MemberId::none ||
+            (may_repair_page() && find_keeper_recovery(lock) != MemberId::none));
+  }
+  // Whether `lock` is an orphan that the adoption passes if its name is an unwritten page.
+  bool may_block_page_repair(PoolIndex lock) const {
+    const StoredLockState state = store_.get_lock(lock).state;
+    return may_repair_page() && request_.page_probe.value != PageProbeResult::on_disk &&
+           !custody_.is_held(state) &&
+           (!custody_.is_held_by_departure(state) || is_recovering(state.holder));
+  }
+
+  // Sets guard_digest_ if the adoption must be granted beside all of `conflicting_locks`.
+  KeeperOutcome pass_orphans(const std::vector<PoolIndex>& conflicting_locks) {
+    GuardDigest digest;
+    bool has_passed_lock = false;
+    bool needs_unwritten_page = false;
+    for (const PoolIndex lock : conflicting_locks) {
+      if (custody_.has_flag(lock, kHasGuard)) {
+        digest.add_guard(tables_.guards.find_guard(lock).lock);
+      }
+      const StoredLockState state = store_.get_lock(lock).state;
+      // The master admits the adoption beside a retained lock that covers it.
+      if (lock == selected_lock_ ||
+          (custody_.is_held_by_departure(state) && is_at_least(state.mode, request_.mode))) {
+        continue;
+      }
+      if (!is_prepared_behind_handler(lock)) {
+        if (!may_block_page_repair(lock)) {
+          return KeeperOutcome::ok;
+        }
+        needs_unwritten_page = true;
+      }
+      has_passed_lock = true;
+    }
+    if (needs_unwritten_page && request_.page_probe.value == PageProbeResult::unknown) {
+      return KeeperOutcome::needs_page_probe;
+    }
+    guard_digest_ = has_passed_lock ? digest.get_value() : 0;
+    return KeeperOutcome::ok;
   }
 
   // Whether the handler recovers a member whose own handler had adopted a lock beside `lock`.
@@ -157,12 +217,12 @@ class ClaimSelector {
       return custody_.is_held(store_.get_lock(lock).state) ||
              (custody_.has_flag(lock, kHasGuard) && !overlaps_retained_lock(lock));
     };
-    if (std::ranges::any_of(conflicting_locks, blocks_adoption)) {
+    if (guard_digest_ == 0 && std::ranges::any_of(conflicting_locks, blocks_adoption)) {
       return;
     }
     for (const PoolIndex lock : conflicting_locks) {
       StoredLockState state = store_.get_lock(lock).state;
-      is_beside_orphans_ |= custody_.has_flag(lock, kHasGuard);
+      is_beside_orphans_ |= guard_digest_ == 0 && custody_.has_flag(lock, kHasGuard);
       if (std::exchange(state.overlapping_member, sender_) != sender_) {
         store_.set_state(lock, state);
       }
@@ -179,7 +239,8 @@ class ClaimSelector {
     }
     const Custody custody = custody_.get_custody(lock);
     if (custody == Custody::retained && find_recovery(lock) == MemberId::none &&
-        !overlaps_retained_lock(lock)) {
+        !overlaps_retained_lock(lock) && !is_prepared_behind_handler(lock) &&
+        !may_block_page_repair(lock)) {
       return KeeperOutcome::retained;
     }
     return awaits_guard(lock) ? KeeperOutcome::undecided : KeeperOutcome::ok;
@@ -255,8 +316,11 @@ class ClaimSelector {
     if (selected_lock_ != 0 && awaits_guard(selected_lock_)) {
       return KeeperOutcome::undecided;
     }
-    record_overlap(conflicting_locks);
-    return KeeperOutcome::ok;
+    outcome = pass_orphans(conflicting_locks);
+    if (outcome == KeeperOutcome::ok) {
+      record_overlap(conflicting_locks);
+    }
+    return outcome;
   }
 
   KeeperTables& tables_;
@@ -267,6 +331,7 @@ class ClaimSelector {
   const RangeView range_ = request_.range.value.get_view();
   PoolIndex selected_lock_ = 0;
   bool is_beside_orphans_ = false;
+  std::uint64_t guard_digest_ = 0;
 };
 
 }  // namespace

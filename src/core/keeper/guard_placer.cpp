@@ -13,9 +13,10 @@ std::uint32_t get_guard_slice_size(const NodeContext& context) {
 
 }  // namespace
 
-void GuardPlacer::request_guard(StoredId id, const Adoption& replaced) {
-  unsent_placements_.push_back({id, replaced});
-  ++requested_count_;
+void GuardPlacer::request_guard(StoredId id, const Adoption& replaced, PoolIndex acknowledgement) {
+  requester_.get_acknowledgements().add_part(acknowledgement);
+  unsent_placements_.push_back({id, replaced, acknowledgement, requested_count_++});
+  finished_flags_.push_back(false);
 }
 
 void GuardPlacer::await_guards(Continuation continuation) {
@@ -104,37 +105,33 @@ bool GuardPlacer::is_window_full() const {
   return sent_placements_.size() >= kMaxSentSliceCount * get_guard_slice_size(context_);
 }
 
-bool GuardPlacer::is_finished(const Placement& placement) const {
-  const PoolIndex guard = table_.find_lock(placement.guard);
-  return guard == 0 || table_[guard].request == 0;
-}
-
 bool GuardPlacer::has_work() const {
   return can_scan() || (!unsent_placements_.empty() && !is_window_full()) ||
-         (!sent_placements_.empty() && is_finished(sent_placements_.front()));
+         !finished_guards_.empty();
 }
 
 void GuardPlacer::run_slice() {
   const std::uint32_t slice_size = get_guard_slice_size(context_);
-  for (std::uint32_t count = 0;
-       count < 2 * slice_size && !sent_placements_.empty() && is_finished(sent_placements_.front());
-       ++count) {
-    const Placement placement = sent_placements_.front();
-    sent_placements_.pop_front();
-    finish_placement(placement);
-  }
-  while (!continuations_.empty() && continuations_.front().first <= finished_count_) {
-    const Continuation continuation = std::move(continuations_.front().second);
-    continuations_.pop_front();
-    continuation();
+  for (std::uint32_t count = 0; count < 2 * slice_size && !finished_guards_.empty(); ++count) {
+    const LockId guard = finished_guards_.front();
+    finished_guards_.pop_front();
+    handle_outcome(guard);
   }
   if (can_scan()) {
     run_scan_slice();
   }
   for (std::uint32_t count = 0;
        count < slice_size && !unsent_placements_.empty() && !is_window_full(); ++count) {
-    send_request(unsent_placements_.front());
+    const Placement placement = unsent_placements_.front();
     unsent_placements_.pop_front();
+    if (!try_send_request(placement)) {
+      finish_placement(placement);
+    }
+  }
+  while (!continuations_.empty() && continuations_.front().first <= finished_count_) {
+    const Continuation continuation = std::move(continuations_.front().second);
+    continuations_.pop_front();
+    continuation();
   }
 }
 
@@ -152,53 +149,65 @@ void GuardPlacer::run_scan_slice() {
   }
 }
 
-void GuardPlacer::send_request(Placement placement) {
+bool GuardPlacer::try_send_request(const Placement& placement) {
   const PoolIndex lock = store_.find_lock(placement.id);
-  placement.guard = LockId::none;
-  if (lock != 0 && !custody_.has_flag(lock, kHasGuard | kHasPendingGuard) && needs_guard(lock)) {
-    const StoredLock stored = store_.get_lock(lock);
-    store_.get_annotation(lock).flags |=
-        kHasPendingGuard | (custody_.is_held_by_departure(stored.state) ? kIsOrphanedHere : 0);
-    const PoolIndex guard = requester_.create_unsent_adoption({.name = stored.name,
-                                                               .mode = stored.state.mode,
-                                                               .options = {.persistent = true},
-                                                               .range = stored.range});
-    table_.get_request(guard).purpose = RequestPurpose::guard;
-    MasterLink& link = requester_.get_link();
-    link.get_publisher().record_guard(guard, placement.id, placement.replaced);
-    placement.guard = table_.get_lock_id(guard);
-    link.send_acquire(guard, link.find_route(guard));
+  if (lock != 0 && custody_.has_flag(lock, kHasPendingGuard)) {
+    waiting_placements_.emplace(placement.id, placement);
+    return true;
   }
-  sent_placements_.push_back(placement);
+  if (lock == 0 || custody_.has_flag(lock, kHasGuard) || !needs_guard(lock)) {
+    return false;
+  }
+  const StoredLock stored = store_.get_lock(lock);
+  store_.get_annotation(lock).flags |=
+      kHasPendingGuard | (custody_.is_held_by_departure(stored.state) ? kIsOrphanedHere : 0);
+  const PoolIndex guard = requester_.create_unsent_adoption({.name = stored.name,
+                                                             .mode = stored.state.mode,
+                                                             .options = {.persistent = true},
+                                                             .range = stored.range});
+  table_.get_request(guard).purpose = RequestPurpose::guard;
+  MasterLink& link = requester_.get_link();
+  link.get_publisher().record_guard(guard, placement.id, placement.replaced);
+  sent_placements_.emplace(table_.get_lock_id(guard), placement);
+  link.send_acquire(guard, link.find_route(guard));
+  return true;
 }
 
 // An adoption may have changed the lock meanwhile.
-void GuardPlacer::finish_placement(const Placement& placement) {
-  const PoolIndex lock = placement.guard != LockId::none ? store_.find_lock(placement.id) : 0;
-  const PoolIndex guard =
-      placement.guard != LockId::none ? PoolIndex{table_.find_lock(placement.guard)} : 0;
-  const bool is_needed = lock != 0 && needs_guard(lock);
+void GuardPlacer::handle_outcome(LockId guard_id) {
+  const Placement placement = sent_placements_.at(guard_id);
+  sent_placements_.erase(guard_id);
+  const PoolIndex lock = store_.find_lock(placement.id);
+  const PoolIndex guard = table_.find_lock(guard_id);
   if (lock != 0) {
     store_.get_annotation(lock).flags &= ~kHasPendingGuard;
   }
-  if (is_needed && guard != 0 && table_[guard].held_mode == store_.get_lock(lock).state.mode) {
+  if (lock != 0 && needs_guard(lock) && guard != 0 &&
+      table_[guard].held_mode == store_.get_lock(lock).state.mode) {
     store_.get_annotation(lock).guard = guard;
     store_.get_annotation(lock).flags |= kHasGuard;
     store_.move_to_front(lock);
-    ++finished_count_;
-    return;
-  }
-  if (is_needed) {
-    send_request(placement);
-    // It must finish before the later placements, which may rely on it.
-    sent_placements_.push_front(sent_placements_.back());
-    sent_placements_.pop_back();
   } else {
-    ++finished_count_;
+    const bool is_repeated = try_send_request(placement);
+    if (guard != 0) {
+      release_guard(guard_id, /*invalidate_value=*/false, 0);
+    }
+    if (is_repeated) {
+      return;
+    }
   }
-  if (guard != 0) {
-    release_guard(placement.guard, /*invalidate_value=*/false, 0);
+  finish_placement(placement);
+  while (const auto entry = waiting_placements_.extract(placement.id)) {
+    finish_placement(entry.mapped());
   }
+}
+
+void GuardPlacer::finish_placement(const Placement& placement) {
+  finished_flags_[placement.number - finished_count_] = true;
+  for (; !finished_flags_.empty() && finished_flags_.front(); ++finished_count_) {
+    finished_flags_.pop_front();
+  }
+  requester_.get_acknowledgements().finish_part(placement.acknowledgement);
 }
 
 }  // namespace interlock

@@ -1,7 +1,9 @@
 // Keeps each orphan in force at its master.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 #include <set>
 
 #include "keeper/custody.hpp"
@@ -21,8 +23,9 @@ class GuardPlacer {
               const CustodyTable& custody)
       : context_(context), requester_(requester), store_(store), custody_(custody) {}
 
-  // The lock `id` must be durably an orphan, since its guard ends `replaced` at the master.
-  void request_guard(StoredId id, const Adoption& replaced);
+  // The lock `id` must be durably an orphan, since its guard ends `replaced` at the master. Holds a
+  // part of `acknowledgement` until that guard is granted or unnecessary.
+  void request_guard(StoredId id, const Adoption& replaced, PoolIndex acknowledgement = 0);
   // Runs `continuation` once each guard that has been requested is granted or unnecessary.
   void await_guards(Continuation continuation);
   // Returns whether each orphan, and each lock of the repaired `departed`, has had its guard since
@@ -47,16 +50,18 @@ class GuardPlacer {
   struct Placement {
     StoredId id;
     Adoption replaced{AdoptionKind::guard};
-    LockId guard = LockId::none;  // Of its request, if it has made one.
+    PoolIndex acknowledgement = 0;
+    std::uint64_t number = 0;  // Counts all placements from 0.
   };
 
   bool needs_guard(PoolIndex lock) const;
   void request_missing_guard(PoolIndex lock);
   bool is_window_full() const;
   bool can_scan() const { return (cursor_ || needs_scan_) && unsent_placements_.empty(); }
-  bool is_finished(const Placement& placement) const;
   void run_scan_slice();
-  void send_request(Placement placement);
+  // Returns false if the placement has nothing to wait for.
+  bool try_send_request(const Placement& placement);
+  void handle_outcome(LockId guard_id);
   void finish_placement(const Placement& placement);
 
   NodeContext& context_;
@@ -64,11 +69,14 @@ class GuardPlacer {
   LockTable& table_ = requester_.get_table();
   LockStore& store_;
   const CustodyTable& custody_;
-  // Placements finish in order.
+  std::deque<LockId>& finished_guards_ = requester_.get_completer().get_finished_guards();
+  // Placements finish in any order, so a master that defers one guard delays no other.
   std::deque<Placement> unsent_placements_;
-  std::deque<Placement> sent_placements_;
+  boost::unordered_flat_map<LockId, Placement> sent_placements_;  // By guard.
+  std::multimap<StoredId, Placement> waiting_placements_;  // Another has requested their guard.
   std::uint64_t requested_count_ = 0;
-  std::uint64_t finished_count_ = 0;
+  std::uint64_t finished_count_ = 0;  // Of those before the first unfinished one.
+  std::deque<bool> finished_flags_;   // Of the later ones.
   std::deque<std::pair<std::uint64_t, Continuation>> continuations_;  // By finished_count_.
   ScanCursor cursor_;
   bool needs_scan_ = true;

@@ -97,6 +97,38 @@ void Keeper::handle_message(MemberId sender, const GuardDemandMessage& message) 
   }
 }
 
+// A prepare of a lost session may still be in flight, and nothing else orders it with this end.
+bool Keeper::try_start_flush(MemberId sender, const KeeperQuery& query) {
+  const View& view = context_.view;
+  if (query.type != LockQueryType::end_prepared || query.departed != MemberId::none ||
+      view.protocol_version < PrepareFlushRequest::kFirstVersion ||
+      tables_.value().store.find_prepared_group(query.name) != 0) {
+    return false;
+  }
+  Flush& flush = flushes_[++last_flush_number_] = {sender, {query}};
+  visit_nodes(view.nodes, [&](NodeId node) {
+    flush.awaited_members.push_back(view.members[node]);
+    context_.send(view.members[node], PrepareFlushRequest{last_flush_number_, query.name});
+  });
+  return true;
+}
+
+bool Keeper::try_finish_flush(const Flush& flush) {
+  if (flush.awaited_members.empty()) {
+    requests_.emplace_back(flush.sender, flush.query);
+  }
+  return flush.awaited_members.empty();
+}
+
+void Keeper::handle_message(MemberId sender, const PrepareFlushReply& reply) {
+  if (const auto entry = flushes_.find(reply.number); entry != flushes_.end()) {
+    std::erase(entry->second.awaited_members, sender);
+    if (try_finish_flush(entry->second)) {
+      flushes_.erase(entry);
+    }
+  }
+}
+
 void Keeper::handle_log_reply(LogReply reply) {
   if (store_) {
     store_->handle_reply(context_.now, reply);
@@ -111,6 +143,12 @@ void Keeper::install_view(const View& previous_view) {
   const auto has_departed = [&](const auto& entry) { return !view.contains(entry.first); };
   std::erase_if(incomplete_requests_, has_departed);
   std::erase_if(requests_, has_departed);
+  for (auto entry = flushes_.begin(); entry != flushes_.end();) {
+    Flush& flush = entry->second;
+    std::erase_if(flush.awaited_members, [&](MemberId member) { return !view.contains(member); });
+    entry = !view.contains(flush.sender) || try_finish_flush(flush) ? flushes_.erase(entry)
+                                                                    : std::next(entry);
+  }
   if (view.epoch != previous_view.epoch) {
     demands_.clear();
   }
@@ -211,8 +249,14 @@ void Keeper::decide_requests() {
     } else if (const auto* const claim = std::get_if<ClaimRequest>(&request)) {
       effects = select_claim(tables, sender, *claim);
     } else {
-      effects = answer_query(tables, std::get<KeeperQuery>(request));
-      holder = std::get<KeeperQuery>(request).departed;
+      const auto* const new_query = std::get_if<KeeperQuery>(&request);
+      if (new_query != nullptr && try_start_flush(sender, *new_query)) {
+        continue;
+      }
+      const KeeperQuery& query =
+          new_query != nullptr ? *new_query : std::get<FlushedQuery>(request);
+      effects = answer_query(tables, query);
+      holder = query.departed;
     }
     effects.reply.number = std::visit([](const auto& message) { return message.number; }, request);
     tables.store.commit_changes();
@@ -261,12 +305,9 @@ void Keeper::finish_decision(Decision decision) {
     guards.release_guard(guard, invalidates_value, acknowledgement);
   }
   for (const auto& [id, replaced] : effects.new_orphans) {
-    guards.request_guard(id, replaced);
+    guards.request_guard(id, replaced, acknowledgement);
   }
-  const auto finish_part = [&acknowledgements, acknowledgement] {
-    acknowledgements.finish_part(acknowledgement);
-  };
-  effects.new_orphans.empty() ? finish_part() : guards.await_guards(finish_part);
+  acknowledgements.finish_part(acknowledgement);
 }
 
 void Keeper::send_reply(MemberId receiver, KeeperReply reply) const {

@@ -22,6 +22,7 @@ class Keeper {
   void handle_message(MemberId sender, const ClaimRequest& request);
   void handle_message(MemberId sender, const KeeperQuery& query);
   void handle_message(MemberId sender, const GuardDemandMessage& message);
+  void handle_message(MemberId sender, const PrepareFlushReply& reply);
   void handle_log_reply(LogReply reply);
   std::vector<LogRequest>& get_log_requests() { return log_outbox_.requests; }
   void install_view(const View& previous_view);
@@ -42,7 +43,14 @@ class Keeper {
   const LockStore* find_store() const { return tables_ ? &tables_->store : nullptr; }
 
  private:
-  using Request = std::variant<LockChangeRequest, ClaimRequest, KeeperQuery>;
+  // An end by an unknown global ID, after every member has flushed its prepares of that ID.
+  struct FlushedQuery : KeeperQuery {};
+  struct Flush {
+    MemberId sender = MemberId::none;
+    FlushedQuery query;
+    std::vector<MemberId> awaited_members;
+  };
+  using Request = std::variant<LockChangeRequest, ClaimRequest, KeeperQuery, FlushedQuery>;
   struct Decision {
     LogSequence sequence = 0;
     MonotonicTime time;
@@ -57,6 +65,10 @@ class Keeper {
   bool can_decide_request() const;
   bool has_durable_decision() const;
   bool can_decide_demand() const;
+  // Returns false unless `query` must await a flush.
+  bool try_start_flush(MemberId sender, const KeeperQuery& query);
+  // Returns whether `flush` is complete, and its query is enqueued again.
+  bool try_finish_flush(const Flush& flush);
   void decide_requests();
   void decide_demands();
   void finish_decision(Decision decision);
@@ -74,6 +86,8 @@ class Keeper {
   std::deque<std::pair<MemberId, Request>> requests_;
   std::deque<std::pair<MemberId, GuardDemandMessage>> demands_;  // Of the current epoch.
   std::deque<Decision> decisions_;                               // They wait for the log.
+  std::map<std::uint64_t, Flush> flushes_;                       // By PrepareFlushRequest::number.
+  std::uint64_t last_flush_number_ = 0;
   // Of the last record that may have ended a lock of each member or departure.
   std::map<MemberId, LogSequence> holder_sequences_;
   MonotonicTime storage_error_time_ = kNever;  // When the current error began.

@@ -149,11 +149,12 @@ class ChangeApplier {
     } else if (lock != 0) {
       change_held_lock(lock, change);
     } else if (change.type == LockChangeType::raise) {
-      store_.create_lock({change.id,
-                          change.name,
-                          group_,
-                          {.holder = sender_, .mode = change.mode},
-                          change.range.value.get_view()});
+      store_.create_lock(
+          {change.id,
+           change.name,
+           group_,
+           {.holder = sender_, .predecessor = change.predecessor.value, .mode = change.mode},
+           change.range.value.get_view()});
     }
   }
 

@@ -18,7 +18,8 @@ class SavepointLog {
  public:
   // `ticket` is the caller's position in its sequence of operations.
   Savepoint create_savepoint(std::uint64_t ticket = 0) {
-    if (marks_.empty() || marks_.back().request_count != requests_.size()) {
+    if (marks_.empty() || marks_.back().request_count != requests_.size() ||
+        precedes_prepare(marks_.back().savepoint)) {
       marks_.push_back({Savepoint{++savepoint_count_}, requests_.size()});
     }
     // A reused mark has no request to undo before `ticket`, so no earlier conversion counts.
@@ -30,6 +31,19 @@ class SavepointLog {
     if (!marks_.empty() && !(hold.prior_mode && is_at_least(*hold.prior_mode, mode))) [[unlikely]] {
       requests_.push_back(hold);
     }
+  }
+
+  // Follows each call that may prepare the transaction.
+  void record_prepare() { last_savepoint_before_prepare_ = Savepoint{savepoint_count_}; }
+  // A rollback to it would end a part of the transaction, unless that prepare was refused.
+  bool precedes_prepare(Savepoint savepoint) const {
+    return savepoint != Savepoint{} && savepoint <= last_savepoint_before_prepare_;
+  }
+  static Status make_prepared_error(Savepoint savepoint) {
+    return {StatusCode::invalid_argument,
+            fmt::format("savepoint {} precedes the prepare of the transaction, which now ends only "
+                        "as a whole",
+                        static_cast<std::uint64_t>(savepoint))};
   }
 
   // Discards the later savepoints. The caller then calls take_undo() until is_rollback_complete().
@@ -74,6 +88,7 @@ class SavepointLog {
   std::vector<HoldResult> requests_;
   std::map<LockId, Mode> prior_modes_;  // Of the rollback in progress.
   std::uint64_t savepoint_count_ = 0;
+  Savepoint last_savepoint_before_prepare_{};
 };
 
 }  // namespace interlock

@@ -288,10 +288,21 @@ void Master::adopt_lock(PoolIndex resource_index, const AcquireMessage& message)
     return !context_.view.contains(holder.owner) && !holder.is_persistent &&
            is_at_least(holder.held_mode.value_or(Mode::NL), request.mode);
   };
+  const auto compute_guard_digest = [&] {
+    GuardDigest digest;
+    queues_.find_holder(resource.queues, range, conflicting_modes, [&](const MasterLock& holder) {
+      if (may_be_guard(holder)) {
+        digest.add_guard(holder.id);
+      }
+      return false;
+    });
+    return digest.get_value();
+  };
   const bool ignores_guards =
-      adoption.kind == AdoptionKind::beside_orphans &&
-      (resource.is_frozen ||
-       queues_.find_covering_holder(resource.queues, range, is_plain_match) != 0);
+      (adoption.guard_digest.value != 0 && adoption.guard_digest.value == compute_guard_digest()) ||
+      (adoption.kind == AdoptionKind::beside_orphans &&
+       (resource.is_frozen ||
+        queues_.find_covering_holder(resource.queues, range, is_plain_match) != 0));
   const auto blocks_adoption = [&](const MasterLock& holder) {
     const bool is_member = context_.view.contains(holder.owner);
     if (!is_member) {

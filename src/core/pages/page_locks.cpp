@@ -100,8 +100,8 @@ void PageLocks::schedule_expiry(Records::iterator entry) {
   }
 }
 
-LockId PageLocks::start_probe(std::string_view name, ProbeCallback callback) {
-  const LockId probe = request_lock(make_guard_name(context_.view.lockspaces, name), Mode::PW,
+LockId PageLocks::start_probe(std::string_view name, ProbeCallback callback, Mode mode) {
+  const LockId probe = request_lock(make_guard_name(context_.view.lockspaces, name), mode,
                                     kNoWait | kFailIfRetained);
   probes_.emplace(probe, std::move(callback));
   return probe;

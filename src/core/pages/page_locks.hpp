@@ -38,7 +38,7 @@ class PageLocks {
   MemberId take_waiter(const std::string& name);
 
   // Ends with a call of `callback`, unless cancel_probe() comes first.
-  LockId start_probe(std::string_view name, ProbeCallback callback);
+  LockId start_probe(std::string_view name, ProbeCallback callback, Mode mode = Mode::PW);
   void cancel_probe(LockId probe);
 
   // Consumes NodeContext::page_events.

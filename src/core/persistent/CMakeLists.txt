@@ -12,6 +12,6 @@ interlock_add_test(lock_log SOURCES log_crash_test.cpp log_test.cpp
                    LIBRARIES interlock_lock_log_testing)
 
 interlock_add_component(lock_store SOURCES lock_store.cpp stored_lock_table.cpp
-                        LIBRARIES interlock_lock_log)
+                        LIBRARIES interlock_lock interlock_lock_log)
 interlock_add_test(lock_store SOURCES lock_store_test.cpp
                    LIBRARIES interlock_lock_store interlock_lock_log_testing)

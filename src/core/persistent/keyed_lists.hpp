@@ -13,9 +13,9 @@ class KeyedLists {
  public:
   explicit KeyedLists(Pool<Record>& pool) : pool_(pool) {}
 
-  // Returns the front of the list for whose records has_key(record) is true, or 0.
+  // Returns the front of the list for whose records has_key(index) is true, or 0.
   PoolIndex find_front(std::uint64_t hash, const auto& has_key) const {
-    return fronts_.find(hash, [&](PoolIndex index) { return has_key(pool_[index]); });
+    return fronts_.find(hash, has_key);
   }
 
   // `front` is that of the list, or 0 if the key has none.

@@ -39,7 +39,7 @@ class LockStore final : public StoredLockTable, private CheckpointSource {
                         std::size_t text_size) const;
   // Creates the group, or replaces its label and global ID. A new one must get a lock in this unit.
   PoolIndex put_group(const StoredGroup& group);
-  // A new lock, or one with a new mode, is the last that visit_name() visits.
+  // A new lock, or one with a new mode, is the last that visit_range() visits.
   PoolIndex create_lock(const StoredLock& lock);
   void set_state(PoolIndex lock, const StoredLockState& state);
   void set_group(PoolIndex lock, PoolIndex group);

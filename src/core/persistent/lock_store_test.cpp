@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
+#include <random>
 #include <set>
 
 #include "persistent/testing/memory_log_device.hpp"
@@ -240,6 +241,57 @@ TEST_F(LockStoreTest, OrdersLocksOfNameAndMode) {
   EXPECT_THAT(list_locks("seat", Mode::PR), ElementsAre(third, second, first));
   EXPECT_THAT(list_locks("seat", Mode::CR), ElementsAre());
   EXPECT_FALSE(store_.visit_name("seat", Mode::PR, [](PoolIndex) { return false; }));
+}
+
+// Few distinct ranges, so that many locks share one.
+TEST_F(LockStoreTest, FindsExactlyTheEqualAndTheOverlappingRanges) {
+  std::mt19937_64 random(1);
+  const auto draw_range = [&] {
+    const auto begin = static_cast<std::int64_t>(random() % 40);
+    const auto end = begin + 1 + static_cast<std::int64_t>(random() % 3);
+    return random() % 20 == 0 ? EncodedRange() : *encode_range(make_integer_range(begin, end));
+  };
+  const auto draw_name = [&] { return random() % 2 == 0 ? "seat" : "fare"; };
+  const auto draw_mode = [&] { return random() % 2 == 0 ? Mode::PR : Mode::CR; };
+  std::vector<PoolIndex> locks;
+  for (std::uint64_t step = 1; step <= 6000; ++step) {
+    const std::size_t index = locks.empty() ? 0 : random() % locks.size();
+    if (locks.empty() || random() % 3 < (step % 2000 < 1000 ? 2 : 0)) {
+      const PoolIndex group = store_.put_group({{kOrigin, 1}, {1, 2}, "", ""});
+      locks.push_back(store_.create_lock(
+          {{kOrigin, step}, draw_name(), group, {.mode = draw_mode()}, draw_range().get_view()}));
+    } else if (const auto action = random() % 6; action == 0) {
+      store_.move_to_front(locks[index]);
+    } else if (action == 1) {
+      store_.set_state(locks[index], {.mode = draw_mode()});
+    } else {
+      store_.erase_lock(locks[index]);
+      locks.erase(locks.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+    store_.commit_changes();
+    running_.run_until_idle();
+
+    const std::string_view name = draw_name();
+    const Mode mode = draw_mode();
+    const EncodedRange range = draw_range();
+    std::multiset<PoolIndex> expected_equal, expected_overlapping, equal, overlapping;
+    for (const PoolIndex lock : locks) {
+      const StoredLock stored = store_.get_lock(lock);
+      if (stored.name == name && stored.state.mode == mode &&
+          stored.range.overlaps(range.get_view())) {
+        expected_overlapping.insert(lock);
+        if (stored.range == range.get_view()) {
+          expected_equal.insert(lock);
+        }
+      }
+    }
+    store_.visit_range(name, range.get_view(), mode,
+                       [&](PoolIndex lock) { return equal.insert(lock), true; });
+    store_.visit_overlapping(name, range.get_view(), mode,
+                             [&](PoolIndex lock) { return overlapping.insert(lock), true; });
+    ASSERT_EQ(equal, expected_equal) << "step " << step;
+    ASSERT_EQ(overlapping, expected_overlapping) << "step " << step;
+  }
 }
 
 TEST_F(LockStoreTest, KeepsRequestNumberOfNewestIncarnation) {

@@ -22,12 +22,13 @@ std::uint64_t hash_stored_transaction(TransactionId id) {
   return hash_integers(id.origin, id.sequence);
 }
 
-std::uint64_t hash_name_and_range(std::string_view name, RangeView range) {
-  return HashedName(name).hash + HashedName(range.get_bytes()).hash;
-}
-
 std::uint64_t hash_name_and_mode(std::string_view name, Mode mode) {
   return HashedName(name).hash + static_cast<std::uint64_t>(mode) * 0x9e3779b97f4a7c15;
+}
+
+std::uint64_t hash_list_key(std::string_view name, RangeView range, Mode mode) {
+  return hash_name_and_mode(name, mode) +
+         (range.is_whole() ? 0 : HashedName(range.get_bytes()).hash);
 }
 
 }  // namespace
@@ -66,18 +67,21 @@ StoredGroup StoredLockTable::get_group(PoolIndex group) const {
 }
 
 bool StoredLockTable::visit_name(std::string_view name, Mode mode, const Visitor& visit) const {
-  return locks_by_name_.visit_list(find_name_front(hash_name_and_mode(name, mode), name, mode),
-                                   visit);
+  return visit_overlapping(name, {}, mode, visit);
+}
+
+bool StoredLockTable::visit_overlapping(std::string_view name, RangeView range, Mode mode,
+                                        const Visitor& visit) const {
+  return visit_range(name, {}, mode, visit) &&
+         range_fronts_.visit_overlapping(
+             hash_name_and_mode(name, mode), match_name(name, mode), range,
+             [&](PoolIndex front) { return locks_by_name_.visit_list(front, visit); });
 }
 
 bool StoredLockTable::visit_range(std::string_view name, RangeView range, Mode mode,
                                   const Visitor& visit) const {
-  const auto ends_visit = [&](PoolIndex lock) {
-    return static_cast<Mode>(locks_[lock].mode) == mode && ranges_.get_range(lock) == range &&
-           locks_[lock].name.get_view() == name && !visit(lock);
-  };
-  return range.is_whole() ? visit_name(name, mode, std::not_fn(ends_visit))
-                          : range_locks_.find(hash_name_and_range(name, range), ends_visit) == 0;
+  return locks_by_name_.visit_list(
+      find_name_front(hash_list_key(name, range, mode), name, range, mode), visit);
 }
 
 bool StoredLockTable::visit_group(PoolIndex group, const Visitor& visit) const {
@@ -123,7 +127,7 @@ void StoredLockTable::trim_memory(TrimBudget& budget) {
   groups_by_global_id_.trim_memory(budget);
   locks_by_name_.trim_memory(budget);
   ranges_.trim_memory(budget);
-  range_locks_.trim_memory(budget);
+  range_fronts_.trim_memory(budget);
   groups_by_transaction_.trim_memory(budget);
 }
 
@@ -188,7 +192,6 @@ PoolIndex StoredLockTable::insert_lock(const StoredLock& lock) {
   assign_text(record.name, lock.name);
   if (!lock.range.is_whole()) {
     ranges_.set_range(index, lock.range);
-    range_locks_.insert(hash_name_and_range(lock.name, lock.range), index);
     text_size_ += get_stored_size(lock.range);
   }
   store_state(index, lock.state);
@@ -220,7 +223,6 @@ void StoredLockTable::remove_lock(PoolIndex lock) {
   locks_by_id_.erase(hash_stored_id({record.origin, record.number}), lock);
   if (const RangeView range = ranges_.get_range(lock); !range.is_whole()) {
     text_size_ -= get_stored_size(range);
-    range_locks_.erase(hash_name_and_range(record.name.get_view(), range), lock);
     ranges_.set_range(lock, {});
   }
   assign_text(record.name, {});
@@ -233,34 +235,49 @@ void StoredLockTable::prefetch_slots(StoredId id, std::string_view name, Mode mo
 }
 
 PoolIndex StoredLockTable::find_name_front(std::uint64_t hash, std::string_view name,
-                                           Mode mode) const {
-  return locks_by_name_.find_front(hash, [&](const LockRecord& record) {
-    return static_cast<Mode>(record.mode) == mode && record.name.get_view() == name;
+                                           RangeView range, Mode mode) const {
+  return locks_by_name_.find_front(hash, [&](PoolIndex lock) {
+    return match_name(name, mode)(lock) && ranges_.get_range(lock) == range;
   });
 }
 
 PoolIndex StoredLockTable::find_transaction_front(TransactionId transaction) const {
   return groups_by_transaction_.find_front(
       hash_stored_transaction(transaction),
-      [&](const GroupRecord& record) { return record.transaction == transaction; });
+      [&](PoolIndex group) { return groups_[group].transaction == transaction; });
 }
 
 void StoredLockTable::link_name(PoolIndex lock, bool is_front) {
   const std::string_view name = locks_[lock].name.get_view();
+  const RangeView range = ranges_.get_range(lock);
   const auto mode = static_cast<Mode>(locks_[lock].mode);
-  const std::uint64_t hash = hash_name_and_mode(name, mode);
-  const PoolIndex front = find_name_front(hash, name, mode);
+  const std::uint64_t hash = hash_list_key(name, range, mode);
+  const PoolIndex front = find_name_front(hash, name, range, mode);
   if (is_front) {
     locks_by_name_.push_front(hash, front, lock);
   } else {
     locks_by_name_.push_back(hash, front, lock);
   }
+  if (!range.is_whole() && (is_front || front == 0)) {
+    range_fronts_.insert_record(hash_name_and_mode(name, mode), match_name(name, mode), lock);
+    if (front != 0) {
+      range_fronts_.erase_record(hash_name_and_mode(name, mode), match_name(name, mode), front);
+    }
+  }
 }
 
 void StoredLockTable::unlink_name(PoolIndex lock) {
-  const LockRecord& record = locks_[lock];
-  locks_by_name_.erase(hash_name_and_mode(record.name.get_view(), static_cast<Mode>(record.mode)),
-                       lock);
+  const std::string_view name = locks_[lock].name.get_view();
+  const RangeView range = ranges_.get_range(lock);
+  const auto mode = static_cast<Mode>(locks_[lock].mode);
+  const std::uint64_t hash = hash_list_key(name, range, mode);
+  if (!range.is_whole() && find_name_front(hash, name, range, mode) == lock) {
+    if (const PoolIndex next = locks_[lock].key_links.next; next != lock) {
+      range_fronts_.insert_record(hash_name_and_mode(name, mode), match_name(name, mode), next);
+    }
+    range_fronts_.erase_record(hash_name_and_mode(name, mode), match_name(name, mode), lock);
+  }
+  locks_by_name_.erase(hash, lock);
 }
 
 void StoredLockTable::link_group(PoolIndex lock, PoolIndex group) {

@@ -5,6 +5,7 @@
 
 #include "base/range_store.hpp"
 #include "persistent/keyed_lists.hpp"
+#include "persistent/keyed_range_sets.hpp"
 #include "protocol/stored_id.hpp"
 
 namespace interlock {
@@ -75,8 +76,10 @@ class StoredLockTable {
   std::uint32_t get_group_count() const { return groups_.get_size(); }
   Annotation& get_annotation(PoolIndex lock) { return locks_[lock].annotation; }
 
-  // These four return false if `visit` has. Their cost depends only on what they visit.
+  // These five return false if `visit` has. Their cost depends only on what they visit.
   bool visit_name(std::string_view name, Mode mode, const Visitor& visit) const;
+  bool visit_overlapping(std::string_view name, RangeView range, Mode mode,
+                         const Visitor& visit) const;
   bool visit_range(std::string_view name, RangeView range, Mode mode, const Visitor& visit) const;
   bool visit_group(PoolIndex group, const Visitor& visit) const;
   // Visits groups, not locks.
@@ -86,7 +89,7 @@ class StoredLockTable {
                         const std::function<void(PoolIndex)>& visit) const;
   ScanCursor scan_groups(std::uint32_t cursor, std::uint32_t slot_count,
                          const std::function<void(PoolIndex)>& visit) const;
-  // Makes `lock` the first or the last that visit_name() visits. The order is not logged.
+  // Makes `lock` the first or the last that visit_range() visits. The order is not logged.
   void move_to_front(PoolIndex lock);
   void move_to_back(PoolIndex lock);
 
@@ -124,7 +127,7 @@ class StoredLockTable {
     MemberId overlapping_member;
     PoolIndex group;
     ListLinks links;      // In its group.
-    ListLinks key_links;  // By name and mode.
+    ListLinks key_links;  // By name, range and mode.
     Annotation annotation;
     WideStoredName name;
   };
@@ -141,7 +144,14 @@ class StoredLockTable {
     bool is_defined = false;
   };
 
-  PoolIndex find_name_front(std::uint64_t hash, std::string_view name, Mode mode) const;
+  // Returns a predicate on the index of a lock.
+  auto match_name(std::string_view name, Mode mode) const {
+    return [this, name, mode](PoolIndex lock) {
+      return static_cast<Mode>(locks_[lock].mode) == mode && locks_[lock].name.get_view() == name;
+    };
+  }
+  PoolIndex find_name_front(std::uint64_t hash, std::string_view name, RangeView range,
+                            Mode mode) const;
   PoolIndex find_transaction_front(TransactionId transaction) const;
   void link_name(PoolIndex lock, bool is_front);
   void unlink_name(PoolIndex lock);
@@ -155,7 +165,8 @@ class StoredLockTable {
   NameStore texts_;
   RangeStore ranges_;
   SegmentedIndex locks_by_id_;
-  SegmentedIndex range_locks_;  // By name and range.
+  // By name and mode: the front of each list in locks_by_name_ whose range is not whole.
+  KeyedRangeSets range_fronts_{ranges_};
   SegmentedIndex groups_by_id_;
   SegmentedIndex groups_by_global_id_;
   KeyedLists<LockRecord> locks_by_name_{locks_};

@@ -30,6 +30,8 @@ struct LockChange {
   LockId lock = LockId::none;
   MasterHandle handle = 0;  // Of `lock`, or 0 if it is not bound.
   AddedField<8, EncodedRange> range;
+  // Only with `raise`: the recovery for which the sender's handler has adopted the lock, if any.
+  AddedField<9, MemberId> predecessor;
 };
 
 struct GroupDescription {
@@ -49,6 +51,13 @@ struct LockChangeRequest {
   bool is_continued = false;  // The next message has further changes of this request.
 };
 
+// What a recovery handler's node knows of the page with the name of its adoption.
+enum class PageProbeResult : std::uint8_t {
+  unknown,
+  unwritten,  // A member or an unrecovered node may have a version that the disk lacks.
+  on_disk,    // Also a name without a page.
+};
+
 // Asks the keeper to select a persistent lock for the sender's `lock`, and to reserve it.
 struct ClaimRequest {
   static constexpr MessageType kType = 49;
@@ -65,6 +74,7 @@ struct ClaimRequest {
   std::vector<MemberId> recoveries;         // Those that the handler is running.
   MemberId listed_member = MemberId::none;  // The last one whose retained locks it has listed.
   AddedField<8, EncodedRange> range;
+  AddedField<9, PageProbeResult> page_probe;
 };
 
 // One part of a LockQuery. With `departed`, it instead ends that member's locks on `name`.
@@ -93,6 +103,7 @@ enum class KeeperOutcome : std::uint8_t {
   keeper_changed,  // The sender makes this reply itself. The request may have taken effect.
   log_full,
   log_failed,
+  needs_page_probe,  // From version 9. The sender repeats its claim with ClaimRequest::page_probe.
 };
 
 struct KeeperReply {
@@ -104,8 +115,24 @@ struct KeeperReply {
   std::optional<std::uint32_t> next_cursor;
   // The retained locks of KeeperQuery::departed also cover an orphan, so they must stay.
   bool covers_orphan = false;
-  bool is_beside_orphans = false;  // See AdoptionKind::beside_orphans.
-  bool is_continued = false;       // The next message has further locks of this reply.
+  bool is_beside_orphans = false;             // See AdoptionKind::beside_orphans.
+  bool is_continued = false;                  // The next message has further locks of this reply.
+  AddedField<9, std::uint64_t> guard_digest;  // See Adoption.
+};
+
+// The keeper has received an end of `global_id`, which it does not know. The receiver replies once
+// the keeper has answered each prepare of that ID that it has begun.
+struct PrepareFlushRequest {
+  static constexpr MessageType kType = 36;
+  static constexpr std::uint32_t kFirstVersion = 9;
+  std::uint64_t number = 0;
+  std::string global_id;
+};
+
+struct PrepareFlushReply {
+  static constexpr MessageType kType = 37;
+  static constexpr std::uint32_t kFirstVersion = 9;
+  std::uint64_t number = 0;
 };
 
 constexpr StatusCode get_status_code(KeeperOutcome outcome) {

@@ -26,6 +26,8 @@ Result<LockId> Adopter::request_adoption(const LockRequest& request) {
   if (is_by_handler(lock)) {
     have_handler_requests_ended(handler_request_count_++);
     handler_requests_.push_back(id);
+    has_adopted_write_lock(table_.get_lockspace(lock));  // Bounds the list.
+    handlers_[table_.get_lockspace(lock)].adopted_locks.push_back(id);
     send_claim(id);  // It may need the recoveries that the handler completes next.
   } else {
     tasks_.schedule_task([this, id] { send_claim(id); });
@@ -33,8 +35,23 @@ Result<LockId> Adopter::request_adoption(const LockRequest& request) {
   return id;
 }
 
+bool Adopter::has_adopted_write_lock(LockspaceId lockspace) {
+  std::deque<LockId>& locks = handlers_[lockspace].adopted_locks;
+  for (; !locks.empty(); locks.pop_front()) {
+    if (const PoolIndex lock = table_.find_lock(locks.front());
+        lock != 0 && !publisher_.is_orphan(lock) &&
+        is_at_least(table_[lock].held_mode.value_or(Mode::EX), Mode::CW)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Adopter::record_recovery_start(MemberId departed) {
   for (auto& [lockspace, handler] : handlers_) {
+    if (running_recoveries_.empty()) {
+      handler.adopted_locks.clear();
+    }
     std::erase_if(handler.completed_recoveries, [this](MemberId member) {
       return std::ranges::count(running_recoveries_, member) == 0;
     });
@@ -54,7 +71,7 @@ PoolIndex Adopter::find_pending_lock(LockId id) const {
   return lock != 0 && !table_[lock].held_mode ? lock : 0;
 }
 
-void Adopter::send_claim(LockId id) {
+void Adopter::send_claim(LockId id, PageProbeResult page_probe) {
   const PoolIndex lock = find_pending_lock(id);
   if (lock == 0) {
     return;
@@ -65,7 +82,8 @@ void Adopter::send_claim(LockId id) {
                        .mode = table_.get_request(lock).request.mode,
                        .transaction = transactions.get_transaction_id(lock),
                        .is_by_handler = is_by_handler(lock),
-                       .range = {EncodedRange(table_.get_range(lock))}};
+                       .range = {EncodedRange(table_.get_range(lock))},
+                       .page_probe = {page_probe}};
   if (const PoolIndex transaction = table_[lock].transaction; transaction != 0) {
     request.handle = transactions.get_handle(transaction);
     if (transactions[transaction].is_adopting) {
@@ -80,6 +98,11 @@ void Adopter::send_claim(LockId id) {
                            return std::ranges::count(handler.completed_recoveries, member) == 0;
                          });
     request.listed_member = handler.last_listed_member;
+    if (!request.recoveries.empty()) {
+      const bool has_listing = std::ranges::count(request.recoveries, request.listed_member) != 0;
+      publisher_.record_predecessor(
+          id, has_listing ? request.listed_member : request.recoveries.front());
+    }
   }
   publisher_.get_keeper_link().send_request(
       std::move(request), [this, id](const KeeperReply& reply) { handle_reply(id, reply); });
@@ -94,6 +117,10 @@ void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
   } else if (reply.outcome == KeeperOutcome::undecided ||
              reply.outcome == KeeperOutcome::keeper_changed) {
     tasks_.schedule_retry([this, id] { send_claim(id); });
+  } else if (reply.outcome == KeeperOutcome::needs_page_probe) {
+    probe_page_(table_[lock].name.get_view(), [this, id](bool is_on_disk) {
+      send_claim(id, is_on_disk ? PageProbeResult::on_disk : PageProbeResult::unwritten);
+    });
   } else if (reply.outcome != KeeperOutcome::ok) {
     requester_.get_completer().fail_request(lock, get_status_code(reply.outcome));
   } else {
@@ -101,6 +128,7 @@ void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
       publisher_.record_claim(lock, *reply.claim);
     }
     table_.get_request(lock).is_beside_orphans = reply.is_beside_orphans;
+    table_.get_request(lock).guard_digest = reply.guard_digest.value;
     send_acquire(lock, reply.claim.has_value());
   }
 }

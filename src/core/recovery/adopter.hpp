@@ -11,8 +11,14 @@ namespace interlock {
 // RequestCompleter then commits it in the log, and delivers the grant.
 class Adopter {
  public:
-  Adopter(NodeContext& context, Requester& requester, DeferredTasks& tasks)
-      : context_(context), requester_(requester), tasks_(tasks) {}
+  // Calls its second argument later, with whether the disk has the latest version of that page.
+  using PageProber = std::function<void(std::string_view, std::function<void(bool)>)>;
+
+  Adopter(NodeContext& context, Requester& requester, DeferredTasks& tasks, PageProber probe_page)
+      : context_(context),
+        requester_(requester),
+        tasks_(tasks),
+        probe_page_(std::move(probe_page)) {}
 
   // Takes a request with is_adoption or RequestOptions::adopt_orphan.
   Result<LockId> request_adoption(const LockRequest& request);
@@ -29,6 +35,9 @@ class Adopter {
   void record_completion(MemberId departed, LockspaceId lockspace) {
     handlers_[lockspace].completed_recoveries.push_back(departed);
   }
+  // Whether that handler still holds or awaits a write lock that it has adopted since this node
+  // last had no running recovery.
+  bool has_adopted_write_lock(LockspaceId lockspace);
   // While it is set, the membership record has no room for the recovery of this member, which each
   // adoption of its handler would need.
   void set_record_full(bool is_record_full) { is_record_full_ = is_record_full; }
@@ -45,6 +54,7 @@ class Adopter {
   struct HandlerState {
     MemberId last_listed_member = MemberId::none;
     std::vector<MemberId> completed_recoveries;
+    std::deque<LockId> adopted_locks;  // Some may have ended.
   };
 
   // Returns 0 unless the lock still awaits its first grant.
@@ -53,13 +63,14 @@ class Adopter {
     return !table_.get_request(lock).request.has_flag(kFailIfRetained);
   }
   bool is_blocked_by_local_lock(PoolIndex lock);
-  void send_claim(LockId id);
+  void send_claim(LockId id, PageProbeResult page_probe = PageProbeResult::unknown);
   void handle_reply(LockId id, const KeeperReply& reply);
   void send_acquire(PoolIndex lock, bool has_claim);
 
   NodeContext& context_;
   Requester& requester_;
   DeferredTasks& tasks_;
+  const PageProber probe_page_;
   LockTable& table_ = requester_.get_table();
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   std::vector<MemberId> running_recoveries_;

@@ -51,7 +51,7 @@ void KeeperLink::send_backlog() {
 void KeeperLink::handle_message(MemberId sender, const KeeperReply& reply) {
   const auto entry = requests_.find(reply.number);
   if (sender != keeper_ || entry == requests_.end() || reply.number > last_sent_number_ ||
-      reply.outcome > KeeperOutcome::log_failed ||
+      reply.outcome > KeeperOutcome::needs_page_probe ||
       (reply.is_continued && entry->second.is_change)) {
     throw ProtocolError(fmt::format("a keeper's reply with number={} is invalid", reply.number));
   }

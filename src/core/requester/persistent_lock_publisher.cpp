@@ -21,11 +21,15 @@ LockChange PersistentLockPublisher::raise_mode(PoolIndex lock) {
   const Publication publication{previous.role == PublicationRole::none ? issue_id() : previous.id,
                                 get_granted_mode(lock), PublicationRole::holder};
   publications_.set_publication(lock, publication);
+  const auto predecessor = predecessors_.find(table_.get_lock_id(lock));
+  const bool has_predecessor =
+      predecessor != predecessors_.end() && context_.view.protocol_version >= 9;
   return {.type = LockChangeType::raise,
           .id = publication.id,
           .mode = publication.mode,
           .name = std::string(table_[lock].name.get_view()),
-          .range = {EncodedRange(table_.get_range(lock))}};
+          .range = {EncodedRange(table_.get_range(lock))},
+          .predecessor = {has_predecessor ? predecessor->second : MemberId::none}};
 }
 
 // An attachment can end at any time without a message, so an attached lock has its own group.
@@ -68,12 +72,31 @@ void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
 [[gnu::noinline]] void PersistentLockPublisher::publish_lower_mode(PoolIndex lock) {
   const Publication publication = get_publication(lock);
   const Mode mode = intersect_modes(publication.mode, get_granted_mode(lock));
+  if (mode == publication.mode) {
+    return;
+  }
+  ReplyHandler handle_reply;
+  if (table_.is_prepared(lock)) {
+    const LockId id = table_.get_lock_id(lock);
+    UnloggedLowering& lowering = unlogged_lowerings_[id];
+    lowering = {combine_modes(lowering.prior_mode, publication.mode), lowering.change_count + 1};
+    handle_reply = [this, id](const KeeperReply& /*reply*/) { finish_lowering(id); };
+  }
   if (mode == Mode::NL) {
     erase_publication(lock);
-    send_change({LockChangeType::release, publication.id});
-  } else if (mode != publication.mode) {
+    send_change({LockChangeType::release, publication.id}, std::move(handle_reply));
+  } else {
     publications_.set_publication(lock, {publication.id, mode, PublicationRole::holder});
-    send_change({LockChangeType::lower, publication.id, mode});
+    send_change({LockChangeType::lower, publication.id, mode}, std::move(handle_reply));
+  }
+}
+
+void PersistentLockPublisher::finish_lowering(LockId id) {
+  if (--unlogged_lowerings_.at(id).change_count == 0) {
+    unlogged_lowerings_.erase(id);
+    if (const PoolIndex lock = table_.find_record(id)) {
+      resume_lock_(lock);
+    }
   }
 }
 
@@ -209,14 +232,17 @@ void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Ad
     return replaced != replaced_locks_.end() ? replaced->second : Adoption{AdoptionKind::guard};
   }
   const ClaimedLock* const claim = find_claim(lock);
+  const RequestRecord& request = table_.get_request(lock);
+  Adoption adoption{.guard_digest = {request.guard_digest}};
   if (claim == nullptr) {
-    return {table_.get_request(lock).is_beside_orphans ? AdoptionKind::beside_orphans
-                                                       : AdoptionKind::by_name};
+    adoption.kind = request.is_beside_orphans ? AdoptionKind::beside_orphans : adoption.kind;
+    return adoption;
   }
-  return {claim->transaction == table_.get_transactions().get_transaction_id(lock)
-              ? AdoptionKind::by_transaction
-              : AdoptionKind::by_name,
-          claim->guard};
+  if (claim->transaction == table_.get_transactions().get_transaction_id(lock)) {
+    adoption.kind = AdoptionKind::by_transaction;
+  }
+  adoption.predecessor = claim->guard;
+  return adoption;
 }
 
 [[gnu::noinline]] void PersistentLockPublisher::record_delivery(PoolIndex lock) {
@@ -233,6 +259,11 @@ void PersistentLockPublisher::trim_memory() {
   publications_.trim_memory();
   trim_hash_table(claims_);
   trim_hash_table(adopted_locks_);
+  trim_hash_table(provisional_locks_);
+  if (context_.view.departures.empty()) {
+    predecessors_.clear();
+    trim_hash_table(predecessors_);
+  }
 }
 
 }  // namespace interlock

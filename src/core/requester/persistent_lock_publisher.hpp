@@ -1,7 +1,6 @@
 // Keeps the lock log informed of this node's persistent locks.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 
 #include "base/page_containers.hpp"
@@ -12,13 +11,16 @@
 namespace interlock {
 
 // The log has a higher mode before its grant is delivered. A lower mode or a release goes to the
-// keeper and the master together, and only an acknowledgement waits for the log.
+// keeper and the master together, and only an acknowledgement waits for the log. That of a prepared
+// lock reaches the master after the log.
 class PersistentLockPublisher {
  public:
   using ReplyHandler = KeeperLink::ReplyHandler;
 
-  PersistentLockPublisher(NodeContext& context, LockTable& table)
-      : context_(context), table_(table) {}
+  // Calls `resume_lock` once find_unlogged_mode() no longer returns a mode for a lock.
+  PersistentLockPublisher(NodeContext& context, LockTable& table,
+                          std::function<void(PoolIndex)> resume_lock)
+      : context_(context), table_(table), resume_lock_(std::move(resume_lock)) {}
 
   KeeperLink& get_keeper_link() { return link_; }
   const KeeperLink& get_keeper_link() const { return link_; }
@@ -60,6 +62,16 @@ class PersistentLockPublisher {
       publish_lower_mode(lock);
     }
   }
+  // Returns the mode to which a failure could return a prepared lock, if the lock has left that.
+  // Its master must grant nothing that conflicts with it.
+  std::optional<Mode> find_unlogged_mode(PoolIndex lock) const {
+    if (unlogged_lowerings_.empty()) [[likely]] {
+      return std::nullopt;
+    }
+    const auto entry = unlogged_lowerings_.find(table_.get_lock_id(lock));
+    return entry != unlogged_lowerings_.end() ? std::optional(entry->second.prior_mode)
+                                              : std::nullopt;
+  }
   // Whether the end of `lock` needs remove_lock().
   bool has_state(LockIndex lock) const {
     return table_[lock].is_persistent || get_role(lock) != PublicationRole::none ||
@@ -90,6 +102,9 @@ class PersistentLockPublisher {
   const ClaimedLock* find_claim(PoolIndex lock) const {
     return claims_.empty() ? nullptr : look_up_claim(lock);
   }
+  // A recovery handler adopts `lock` for `departed`. If it makes the lock persistent and then
+  // fails, the orphan awaits that recovery.
+  void record_predecessor(LockId lock, MemberId departed) { predecessors_[lock] = departed; }
   void withdraw_claim(LockId lock, StoredId id);
   // The keeper has refused the commit of the lock's adoption.
   void discard_adoption(PoolIndex lock);
@@ -116,6 +131,11 @@ class PersistentLockPublisher {
     bool is_confirmed = false;
   };
 
+  struct UnloggedLowering {
+    Mode prior_mode = Mode::NL;
+    std::uint32_t change_count = 0;
+  };
+
   Mode get_held_mode(PoolIndex lock) const {
     const LockRecord& record = table_[lock];
     return record.is_persistent ? record.held_mode.value_or(Mode::NL) : Mode::NL;
@@ -127,12 +147,14 @@ class PersistentLockPublisher {
   GroupDescription describe_group(PoolIndex transaction);
   LockChange raise_mode(PoolIndex lock);
   void publish_lower_mode(PoolIndex lock);
+  void finish_lowering(LockId id);
   void erase_publication(PoolIndex lock);
   void send_change(LockChange change, ReplyHandler handle_reply = {});
   void send_batch();
 
   NodeContext& context_;
   LockTable& table_;
+  const std::function<void(PoolIndex)> resume_lock_;
   KeeperLink link_{context_};
   PublicationTable publications_;
   std::uint64_t last_id_number_ = 0;
@@ -140,7 +162,9 @@ class PersistentLockPublisher {
   PageHashMap<PoolIndex, ClaimedLock> claims_;
   PageHashMap<PoolIndex, AdoptedLock> adopted_locks_;
   PageHashMap<PoolIndex, Adoption> replaced_locks_;  // Until the guard is granted.
-  boost::unordered_flat_set<LockId> provisional_locks_;
+  PageHashMap<LockId, MemberId> predecessors_;       // Until every recovery has ended.
+  PageHashMap<LockId, UnloggedLowering> unlogged_lowerings_;
+  PageHashSet<LockId> provisional_locks_;
   std::vector<LockId> refused_adopters_;
   bool is_batch_open_ = false;
   std::vector<LockChange> batch_;

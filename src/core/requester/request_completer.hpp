@@ -75,6 +75,8 @@ class RequestCompleter {
   PersistentLockPublisher& get_publisher() { return link_.get_publisher(); }
   // The caller clears it.
   std::vector<FinishedConversion>& get_finished_conversions() { return finished_conversions_; }
+  // The guards whose request has had its outcome. The caller removes them.
+  std::deque<LockId>& get_finished_guards() { return finished_guards_; }
 
  private:
   void schedule_delivery(PoolIndex lock);
@@ -98,6 +100,7 @@ class RequestCompleter {
   RequestSequences sequences_;
   std::deque<LockId> undelivered_grants_;
   std::vector<FinishedConversion> finished_conversions_;
+  std::deque<LockId> finished_guards_;
 };
 
 }  // namespace interlock

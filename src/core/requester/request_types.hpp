@@ -38,6 +38,8 @@ struct TransactionRequest {
   EventTarget notice_target;   // Receives abort_requested.
   std::uint64_t sequence = 0;  // From Engine::reserve_transaction_sequences(), or 0 for the next.
   LockspaceId lockspace = kDefaultLockspace;  // Whose quota and admission apply.
+  // It adopts a prepared transaction. No quota refuses it, since that one's waiters may fill it.
+  bool is_adoption = false;
 };
 
 struct StartedTransaction {

@@ -21,8 +21,11 @@ Status Requester::validate_request(const LockRequest& request) const {
       table_.get_transactions().find_transaction(request.transaction) == 0) {
     return make_unknown_transaction_error();
   }
-  if (Status status = validate_application_name(context_.view.lockspaces.remove_tag(request.name),
-                                                context_.view.protocol_version);
+  // An orphan may be older than the reservation of its name.
+  const std::string_view name = context_.view.lockspaces.remove_tag(request.name);
+  if (Status status = request.options.adopt_orphan
+                          ? validate_name(name)
+                          : validate_application_name(name, context_.view.protocol_version);
       !status.is_ok()) {
     return status;
   }

@@ -23,7 +23,9 @@ Result<StartedTransaction> TransactionOperations::begin_transaction(
   if (Status status = validate_joined_id(request.joined_id); !status.is_ok()) {
     return status;
   }
-  INTERLOCK_RETURN_IF_ERROR(quotas_.check_new_transaction(request.lockspace));
+  if (!request.is_adoption) {
+    INTERLOCK_RETURN_IF_ERROR(quotas_.check_new_transaction(request.lockspace));
+  }
   const PoolIndex index = table_.create_transaction(request);
   return StartedTransaction{transactions_.get_handle(index), transactions_[index].id};
 }

@@ -74,6 +74,7 @@ Status TransactionPreparer::prepare_transaction(TransactionHandle handle,
   INTERLOCK_RETURN_IF_ERROR(locks.get_status());
   transactions_[*transaction].global_id = global_id;
   Preparation& preparation = preparations_[handle];
+  preparation.global_id = global_id;
   preparation.locks = std::move(*locks);
   preparation.acknowledgement =
       requester_.get_acknowledgements().create_record({.acknowledge = true}, target, LockId::none);
@@ -149,6 +150,26 @@ void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCod
     acknowledgements.fail_record(preparation.acknowledgement, status, cause);
   }
   acknowledgements.finish_part(preparation.acknowledgement);
+  for (const std::shared_ptr<Flush>& flush : preparation.flushes) {
+    finish_flush_part(*flush);
+  }
+}
+
+void TransactionPreparer::handle_message(MemberId sender, const PrepareFlushRequest& request) {
+  const auto flush = std::make_shared<Flush>(Flush{sender, request.number, 1});
+  for (auto& [handle, preparation] : preparations_) {
+    if (preparation.global_id == request.global_id) {
+      ++flush->preparation_count;
+      preparation.flushes.push_back(flush);
+    }
+  }
+  finish_flush_part(*flush);
+}
+
+void TransactionPreparer::finish_flush_part(Flush& flush) {
+  if (--flush.preparation_count == 0 && context_.view.contains(flush.keeper)) {
+    context_.send(flush.keeper, PrepareFlushReply{flush.number});
+  }
 }
 
 }  // namespace interlock

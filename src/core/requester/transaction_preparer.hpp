@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "requester/requester.hpp"
 
@@ -19,22 +20,33 @@ class TransactionPreparer {
                              EventTarget target);
   Status bind_global_id(TransactionHandle handle, std::string_view global_id);
 
+  void handle_message(MemberId sender, const PrepareFlushRequest& request);
+
   bool has_finished_conversions() const { return !finished_conversions_.empty(); }
   void handle_finished_conversions();
 
  private:
+  struct Flush {
+    MemberId keeper = MemberId::none;
+    std::uint64_t number = 0;
+    std::size_t preparation_count = 0;  // Of those that it still awaits.
+  };
+
   struct Preparation {
+    std::string global_id;
     std::vector<LockId> locks;
     std::vector<LockId> converted_locks;  // They were not persistent.
     std::size_t pending_conversion_count = 0;
     StatusCode status = StatusCode::ok;
     PoolIndex acknowledgement = 0;
+    std::vector<std::shared_ptr<Flush>> flushes;
   };
 
   Result<PoolIndex> find_unprepared_transaction(TransactionHandle handle,
                                                 std::string_view global_id) const;
   Result<std::vector<LockId>> list_held_locks(PoolIndex transaction);
   void publish_locks(TransactionHandle handle);
+  void finish_flush_part(Flush& flush);
   void finish_preparation(TransactionHandle handle, StatusCode status,
                           RetryCause cause = RetryCause::none);
 

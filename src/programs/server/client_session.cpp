@@ -152,14 +152,16 @@ Result<Transaction*> ClientSession::get_implicit_transaction() {
   return &*transaction_;
 }
 
-Status ClientSession::join_transaction(TransactionId id, std::optional<std::string_view> label) {
+Status ClientSession::join_transaction(TransactionId id, std::optional<std::string_view> label,
+                                       bool is_adoption) {
   if (locks_.get_transaction_lock_count() != 0) {
     return {StatusCode::invalid_argument,
             "the connection's transaction already has locks; send TXN.JOIN before LOCK"};
   }
   TransactionOptions options = make_transaction_options();
   options.label = label.value_or(options.label);
-  Result<Transaction> transaction = get_service().node.join_transaction(id, options);
+  Result<Transaction> transaction = is_adoption ? begin_adoption(get_service().node, id, options)
+                                                : get_service().node.join_transaction(id, options);
   if (transaction.is_ok()) {
     reset_transaction();
     transaction_label_ = label;
@@ -185,13 +187,15 @@ void ClientSession::begin_release(ClientLock& record, bool is_ended_with_transac
   ReleaseOptions options = release_options_;
   // The engine may have granted an adoption that the client will see as cancelled.
   options.orphan |= record.is_adoption && !record.held_mode;
+  // A prepared transaction ends in one record. But an orphan must not get a cancelled mode.
+  const bool ends_request_with_transaction = record.held_mode && !options.orphan;
   locks_.remove_lock(record);
   // The library's own event will find no record.
   const bool has_async_request = locks_.end_async_request(lock);
   if (has_async_request) {
     push_lock_event("failed", lock, get_error_code(StatusCode::cancelled));
   }
-  if (has_async_request || !is_ended_with_transaction) {
+  if ((has_async_request && !ends_request_with_transaction) || !is_ended_with_transaction) {
     count_release(get_service().queue.release(lock, options, get_context()), reply);
   }
 }
@@ -211,6 +215,13 @@ void ClientSession::end_transaction(bool includes_notxn_locks, ReleaseOptions op
 }
 
 Status ClientSession::roll_back_to(Savepoint savepoint, ReleaseOptions options) {
+  if (savepoints_.precedes_prepare(savepoint) && transaction_) {
+    const Result<bool> is_prepared = query_prepared_state(*transaction_);
+    if (!is_prepared.is_ok() || *is_prepared) {
+      return is_prepared.is_ok() ? SavepointLog::make_prepared_error(savepoint)
+                                 : is_prepared.get_status();
+    }
+  }
   Status status = savepoints_.begin_rollback(savepoint);
   if (status.is_ok()) {
     release_options_ = options;

@@ -167,7 +167,8 @@ class ClientSession {
   Result<Transaction*> get_transaction();
   // The same for a lock request, after which the client knows nothing of the transaction but that.
   Result<Transaction*> get_implicit_transaction();
-  Status join_transaction(TransactionId id, std::optional<std::string_view> label = std::nullopt);
+  Status join_transaction(TransactionId id, std::optional<std::string_view> label = std::nullopt,
+                          bool is_adoption = false);
   // These reply once the releases are acknowledged.
   void release_lock(ClientLock& record, ReleaseOptions options);
   void end_transaction(bool includes_notxn_locks, ReleaseOptions options);

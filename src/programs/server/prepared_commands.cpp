@@ -21,6 +21,7 @@ Progress submit_prepared_query(ClientSession& session, const LockQuery& query, P
 
 Progress run_transaction_prepare(ClientSession& session, Arguments arguments) {
   const Result<Transaction*> transaction = session.get_transaction();
+  session.get_savepoints().record_prepare();
   return session.await_event(transaction.is_ok()
                                  ? session.get_service().queue.prepare_transaction(
                                        **transaction, arguments[0], session.get_context())
@@ -83,8 +84,8 @@ Status ClientSession::join_prepared_transaction(PendingReply& reply) {
     return {RetryCause::limit,
             fmt::format("the connection has a limit of {} locks", kMaxLocksPerConnection)};
   }
-  INTERLOCK_RETURN_IF_ERROR(
-      join_transaction(reply.locks.front().transaction, reply.locks.front().label));
+  INTERLOCK_RETURN_IF_ERROR(join_transaction(reply.locks.front().transaction,
+                                             reply.locks.front().label, /*is_adoption=*/true));
   reply.has_joined = true;
   return bind_global_id(*transaction_, reply.global_id);
 }

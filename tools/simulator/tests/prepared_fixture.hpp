@@ -28,6 +28,7 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
   struct Outcome {
     std::optional<StatusCode> status;
     RetryCause retry_cause = RetryCause::none;
+    LockId lock = LockId::none;
     std::shared_ptr<EncodedList<LockDetails>> locks = std::make_shared<EncodedList<LockDetails>>();
 
     bool is_ok() const { return status == StatusCode::ok; }
@@ -46,6 +47,11 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
                               const RequestOptions& options = {}) {
     return start_call(node, [&](Engine& engine, EventTarget target) {
       return engine.request_lock({transaction, lock.name, lock.mode, options, target}).get_status();
+    });
+  }
+  const Outcome& convert_lock(NodeId node, LockId lock, Mode mode, const RequestOptions& options) {
+    return start_call(node, [&](Engine& engine, EventTarget target) {
+      return engine.request_conversion(lock, mode, options, target);
     });
   }
   const Outcome& adopt_retained_lock(NodeId node, TransactionHandle transaction,
@@ -144,6 +150,7 @@ class PreparedCluster : public SimulatedCluster, private ClusterObserver {
       EXPECT_FALSE(outcome.status) << "a call has a second outcome";
       outcome.status = event.event.status;
       outcome.retry_cause = event.event.retry_cause;
+      outcome.lock = event.event.lock;
     }
   }
 
