@@ -18,6 +18,7 @@ interlock_add_component(simulator
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
           scenario/fence_schedule.cpp scenario/role_change_schedule.cpp checks/witness_checker.cpp
+          checks/demand_checker.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 target_compile_definitions(interlock_simulator INTERFACE
   INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/docs/known-issues.md")

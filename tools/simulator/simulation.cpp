@@ -1,6 +1,7 @@
 #include "simulator/simulation.hpp"
 
 #include "membership/testing/later_version.hpp"
+#include "simulator/checks/demand_checker.hpp"
 #include "simulator/checks/witness_checker.hpp"
 #include "simulator/scenario/fault_schedule.hpp"
 #include "simulator/scenario/fence_schedule.hpp"
@@ -183,6 +184,7 @@ SeedResult run_seed(std::uint64_t seed, bool is_traced) {
   options.engine.membership.initial_protocol_version = upgrade_schedule.get_initial_version();
   CheckedCluster cluster(options);
   WitnessChecker witness_checker(cluster);
+  DemandChecker demand_checker(cluster);
   if (is_traced) {
     cluster.get_scheduler().enable_trace();
     const MembershipTiming& timing = options.engine.membership.timing;

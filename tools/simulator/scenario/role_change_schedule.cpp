@@ -1,6 +1,7 @@
 #include "simulator/scenario/role_change_schedule.hpp"
 
 #include "membership/record_changes.hpp"
+#include "protocol/handover_messages.hpp"
 
 namespace interlock::simulator {
 
@@ -12,7 +13,49 @@ RoleChangeSchedule::RoleChangeSchedule(CheckedCluster& cluster, FaultInjector& i
       workload_(workload),
       schedule_(schedule),
       random_(~seed * 11) {
+  cluster.add_observer(*this);
   schedule_retirement();
+}
+
+void RoleChangeSchedule::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
+  while (!bytes.empty() && remaining_crash_count_ != 0 && !schedule_.is_finishing()) {
+    const MessageType type = take_frame(bytes).type;
+    if (type == SuspendMessage::kType && random_.draw_chance(5)) {
+      injector_.cut_links(get_node_bit(get_node(receiver)), get_node_bit(get_node(sender)), false,
+                          random_.draw_duration(20ms, 80ms));
+    } else if (type == TransferMessage::kType && random_.draw_chance(15)) {
+      --remaining_crash_count_;
+      injector_.record_fault("crashed_destination", {FaultSeverity::benign}, {},
+                             [=, this] { crash_destination(get_node(receiver)); });
+    } else if (type == RegisterMessage::kType && random_.draw_chance(30)) {
+      --remaining_crash_count_;
+      injector_.record_fault("crashed_predecessor", {FaultSeverity::benign},
+                             random_.draw_duration({}, 5ms),
+                             [=, this] { crash_predecessor(get_node(sender)); });
+    }
+  }
+}
+
+void RoleChangeSchedule::crash_destination(NodeId node) {
+  workload_.raise_rate(200ms);
+  stall_random_link(random_.draw_duration(20ms, 200ms));
+  injector_.crash_node(node, true);
+}
+
+void RoleChangeSchedule::crash_predecessor(NodeId node) {
+  injector_.crash_node(node, true);
+  injector_.record_fault("epoch_in_retirement", {FaultSeverity::benign},
+                         random_.draw_duration(100ms, 280ms), [this] {
+                           stall_random_link(220ms);
+                           retire_node(random_.draw_index(cluster_.get_node_count()), 300ms);
+                         });
+}
+
+void RoleChangeSchedule::stall_random_link(Duration duration) {
+  const NodeId source = random_.draw_index(cluster_.get_node_count());
+  const NodeId destination =
+      (source + 1 + random_.draw_index(cluster_.get_node_count() - 1)) % cluster_.get_node_count();
+  injector_.cut_links(get_node_bit(source), get_node_bit(destination), false, duration);
 }
 
 void RoleChangeSchedule::schedule_retirement() {
