@@ -154,9 +154,10 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   };
   is_exact |= queues_.find_holder(heads, range, get_mode_bit(record.mode) & kWriterModes,
                                   may_be_adopted) != 0;
-  // A guard is granted beside any lock, so it does not show that the record is outdated.
+  // A persistent lock does not show that the record is outdated. It may be a guard, which is
+  // granted beside any lock, or one that a guard has replaced without its owner's knowledge.
   const auto rules_out_record = [&](const MasterLock& lock) {
-    return is_member(lock) && !may_be_guard(lock);
+    return is_member(lock) && !lock.is_persistent;
   };
   Mode mode = Mode::NL;
   visit_modes(get_modes_up_to(record.mode), [&](Mode candidate) {
@@ -245,10 +246,12 @@ bool Master::recall_for_adoption(PoolIndex resource_index, const AcquireMessage&
                              (LockQueues::get_held_modes(resource.queues) & kWriterModes) == 0;
   const ModeMask modes = is_new_writer ? kAllModesMask : get_conflict_mask(message.request.mode);
   if (message.adoption.value_or(Adoption()).kind == AdoptionKind::guard ||
-      !queues_.has_revocable_lock(resource.queues, modes)) {
+      !queues_.has_revocable_lock(resource.queues, modes) ||
+      queues_.find_holder(resource.queues, message.range.value, modes,
+                          [](const MasterLock& holder) { return holder.is_revocable; }) == 0) {
     return false;
   }
-  recall_locks(resource, modes);
+  recall_locks(resource, modes, message.range.value);
   return true;
 }
 

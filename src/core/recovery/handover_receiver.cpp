@@ -79,6 +79,9 @@ void HandoverReceiver::erase_temporary_records(NodeId master) {
 
 void HandoverReceiver::handle_message(MemberId sender, const RebindMessage& message) {
   link_.rebind_locks(get_node(sender), message);
+  for (const auto& entry : message.locks) {
+    completer_.resume_rebound_delivery(entry.lock);
+  }
 }
 
 void HandoverReceiver::handle_message(MemberId sender, const TransferMessage& message) {

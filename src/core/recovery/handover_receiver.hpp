@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "recovery/serving_roles.hpp"
-#include "requester/master_link.hpp"
+#include "requester/request_completer.hpp"
 
 namespace interlock {
 
@@ -18,8 +18,9 @@ namespace interlock {
 // Handlers throw ProtocolError.
 class HandoverReceiver {
  public:
-  HandoverReceiver(NodeContext& context, ServingRoles& serving, MasterLink& link)
-      : context_(context), serving_(serving), link_(link) {}
+  HandoverReceiver(NodeContext& context, ServingRoles& serving, MasterLink& link,
+                   RequestCompleter& completer)
+      : context_(context), serving_(serving), link_(link), completer_(completer) {}
 
   // Precedes ServingRoles::install_view().
   void end_epoch(const View& previous_view);
@@ -55,6 +56,7 @@ class HandoverReceiver {
   NodeContext& context_;
   ServingRoles& serving_;
   MasterLink& link_;
+  RequestCompleter& completer_;
   WitnessLink& witness_link_ = serving_.master.get_witness_link();
   std::deque<PendingReply> pending_replies_;
   // These two are by the sender's node.

@@ -69,6 +69,14 @@ class RequestCompleter {
     }
   }
 
+  // deliver_grants() skips a grant whose master has ended, which a RebindMessage makes valid again.
+  void resume_rebound_delivery(LockId id) {
+    if (const PoolIndex lock = table_.find_record(id);
+        lock != 0 && table_.has_request(lock, RequestState::undelivered)) {
+      undelivered_grants_.push_back(id);
+    }
+  }
+
   RequestSequences& get_sequences() { return sequences_; }
   const RequestMonitor& get_monitor() const { return monitor_; }
 
