@@ -27,11 +27,12 @@ Status format_data_store(const ClusterConfig& config) try {
   return {StatusCode::invalid_argument, error.what()};
 }
 
-std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config) {
+std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config,
+                                                           bool may_be_fenced) {
   switch (config.disk.backend) {
     case DiskBackend::san:
     case DiskBackend::local:
-      return device::open_device_store(config);
+      return device::open_device_store(config, may_be_fenced);
     case DiskBackend::rbd:
       return rbd::load_module().open_store(config);
     case DiskBackend::image:

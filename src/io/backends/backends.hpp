@@ -15,8 +15,9 @@ Status format_data_store(const ClusterConfig& config);
 // Each of these throws std::invalid_argument for a storage that no retry makes usable, and
 // otherwise std::runtime_error. Only the image back end uses `positions`.
 
-// Requires config.has_voters().
-std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config);
+// Requires config.has_voters(). `may_be_fenced` says that the caller has yet to unfence its host.
+std::unique_ptr<shared_storage::DataStore> open_data_store(const ClusterConfig& config,
+                                                           bool may_be_fenced = false);
 
 // Needs no access to the data.
 std::unique_ptr<shared_storage::Arbiter> open_arbiter(

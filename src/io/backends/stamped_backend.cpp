@@ -65,7 +65,7 @@ class StampedDevice final : public shared_storage::DataDevice {
 StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
                                std::function<void()> report_admission)
     : lease_period_(config.timing.lease_period),
-      store_(open_data_store(config)),
+      store_(open_data_store(config, config.find_node(node)->fence_action == FenceAction::off)),
       voters_(voter::open_quorum_arbiter(config)),
       stamper_(config, node, *store_, *voters_, std::move(report_admission)) {
   if (config.disk.backend == DiskBackend::san) {

@@ -1,5 +1,5 @@
 interlock_add_component(device
-  SOURCES device_file.cpp device_store.cpp file_device.cpp local_fence.cpp
+  SOURCES deferred_file.cpp device_file.cpp device_store.cpp file_device.cpp local_fence.cpp
           uninherited_descriptor.cpp
   LIBRARIES interlock_config interlock_lock_log interlock_shared_storage PkgConfig::xxhash
             Threads::Threads)

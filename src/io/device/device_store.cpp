@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "base/text.hpp"
+#include "device/deferred_file.hpp"
 #include "device/file_device.hpp"
 #include "device/uninherited_descriptor.hpp"
 #include "posix/system_call.hpp"
@@ -61,12 +62,16 @@ void claim_file_copy(const std::filesystem::path& path, int descriptor, int dire
   }
 }
 
-// Only the constructor reads the header or opens a path, since a node's engine thread calls
-// open_device(), and the process may have changed its root directory or its user by then.
+// open_device() reads no header and opens no path, since a node's engine thread calls it, and the
+// process may have changed its root directory or its user by then.
 class DeviceStore final : public shared_storage::DataStore {
  public:
-  explicit DeviceStore(const ClusterConfig& config)
-      : config_(config), file_(open_or_throw(config)) {
+  DeviceStore(const ClusterConfig& config, bool may_be_fenced) : config_(config) {
+    if (config.disk.backend == DiskBackend::san && may_be_fenced) {
+      deferred_file_.emplace(config);
+      return;
+    }
+    file_ = open_or_throw(config);
     if (config.disk.backend == DiskBackend::local) {
       const std::filesystem::path& path = config.disk.device_file;
       copy_claim_.emplace(
@@ -83,8 +88,12 @@ class DeviceStore final : public shared_storage::DataStore {
                                                           MemberId member) override {
     const int descriptor =
         fence_ ? area_files_.at(static_cast<std::size_t>(area))->get() : file_.get();
-    return std::make_unique<FileDevice>(config_, descriptor, fence_ ? &*fence_ : nullptr, area,
-                                        member);
+    return std::make_unique<FileDevice>(
+        config_,
+        [this, descriptor] {
+          return deferred_file_ ? deferred_file_->get_descriptor() : descriptor;
+        },
+        fence_ ? &*fence_ : nullptr, area, member);
   }
 
   // With DiskBackend::san, membership runs the target's fence agent before anyone takes over.
@@ -102,7 +111,8 @@ class DeviceStore final : public shared_storage::DataStore {
   }
 
   const ClusterConfig config_;
-  const posix::FileDescriptor file_;
+  posix::FileDescriptor file_;  // Unless deferred_file_ has it.
+  std::optional<DeferredFile> deferred_file_;
   std::optional<UninheritedDescriptor> copy_claim_;
   // By Area. Each local device needs an open file description of its own for its lock.
   std::array<std::optional<UninheritedDescriptor>, 3> area_files_;
@@ -111,8 +121,9 @@ class DeviceStore final : public shared_storage::DataStore {
 
 }  // namespace
 
-std::unique_ptr<shared_storage::DataStore> open_device_store(const ClusterConfig& config) {
-  return std::make_unique<DeviceStore>(config);
+std::unique_ptr<shared_storage::DataStore> open_device_store(const ClusterConfig& config,
+                                                             bool may_be_fenced) {
+  return std::make_unique<DeviceStore>(config, may_be_fenced);
 }
 
 }  // namespace interlock::device

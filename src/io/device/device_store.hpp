@@ -7,7 +7,8 @@
 namespace interlock::device {
 
 // Throws std::invalid_argument for a file that no retry makes usable, and otherwise
-// std::runtime_error.
-std::unique_ptr<shared_storage::DataStore> open_device_store(const ClusterConfig& config);
+// std::runtime_error. With `may_be_fenced`, an unreachable SAN fails the operations instead.
+std::unique_ptr<shared_storage::DataStore> open_device_store(const ClusterConfig& config,
+                                                             bool may_be_fenced);
 
 }  // namespace interlock::device

@@ -38,10 +38,10 @@ int write_through_cache(int descriptor, std::uint64_t offset, std::span<char> bu
 
 }  // namespace
 
-FileDevice::FileDevice(const ClusterConfig& config, int descriptor, const LocalFence* fence,
-                       shared_storage::Area area, MemberId member)
+FileDevice::FileDevice(const ClusterConfig& config, DescriptorGetter get_descriptor,
+                       const LocalFence* fence, shared_storage::Area area, MemberId member)
     : path_(config.disk.device_file),
-      descriptor_(descriptor),
+      get_descriptor_(std::move(get_descriptor)),
       fence_(fence),
       member_(member),
       area_(area),
@@ -191,6 +191,11 @@ void FileDevice::run_flushes() {
 }
 
 Status FileDevice::transfer_with_fence(const Operation& operation) {
+  if (descriptor_ < 0) {
+    const Result<int> descriptor = get_descriptor_();
+    INTERLOCK_RETURN_IF_ERROR(descriptor.get_status());
+    descriptor_ = *descriptor;
+  }
   const bool is_write = !operation.written_bytes.empty();
   if (is_write && !operation.is_from_owner && has_owner_signature()) {
     return make_owned_disk_error();

@@ -16,9 +16,12 @@ namespace interlock::device {
 // destructor waits for the system calls that are in progress.
 class FileDevice final : public shared_storage::DataDevice {
  public:
-  // `fence` is null with DiskBackend::san, whose ranges are multiples of kLogBlockSize. It and
-  // `descriptor` outlive the device. Throws std::system_error.
-  FileDevice(const ClusterConfig& config, int descriptor, const LocalFence* fence,
+  // May block. Only the device's thread calls it, until it has succeeded.
+  using DescriptorGetter = std::function<Result<int>()>;
+
+  // `fence` is null with DiskBackend::san, whose ranges are multiples of kLogBlockSize. It and the
+  // descriptor outlive the device. Throws std::system_error.
+  FileDevice(const ClusterConfig& config, DescriptorGetter get_descriptor, const LocalFence* fence,
              shared_storage::Area area, MemberId member);
   ~FileDevice() override;
 
@@ -59,7 +62,8 @@ class FileDevice final : public shared_storage::DataDevice {
   bool has_owner_signature() const;
 
   const std::filesystem::path path_;
-  const int descriptor_;
+  const DescriptorGetter get_descriptor_;
+  int descriptor_ = -1;  // Set before any operation reaches the flushes.
   const LocalFence* const fence_;
   const MemberId member_;
   const shared_storage::Area area_;
