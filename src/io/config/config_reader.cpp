@@ -17,6 +17,8 @@ namespace interlock {
 namespace {
 
 constexpr std::size_t kMaxConfigFileSize = 1 << 20;
+// The parser recurses for each part of a dotted key.
+constexpr std::ptrdiff_t kMaxDotCount = 8192;
 
 // The message follows the file name.
 class ConfigError : public std::runtime_error {
@@ -279,6 +281,10 @@ Result<ClusterConfig> load_config(const std::filesystem::path& config_file) {
   }
   std::string cause;
   try {
+    if (std::ranges::count(*content, '.') > kMaxDotCount) {
+      throw std::runtime_error(fmt::format(
+          "it has more than {} dots, which bounds the depth of its keys", kMaxDotCount));
+    }
     ClusterConfig config = read_config(
         toml::parse(*content),
         std::filesystem::canonical(std::filesystem::absolute(config_file).parent_path()));

@@ -66,7 +66,7 @@ Result<posix::FileDescriptor> publish_adopted_locks(Node& node, const AdoptedTra
 }
 
 // Returns the exit status of `child`, or fails if the lease of `node` ends first.
-Result<int> supervise_command(const Node& node, ChildProcess& child,
+Result<int> supervise_command(const Node& node, CompletionQueue& queue, ChildProcess& child,
                               posix::TerminationSignals& signals) {
   for (bool has_forwarded_signal = false;;) {
     const Duration remaining_time = node.get_remaining_lease() - kAdopterLeaseMargin;
@@ -75,6 +75,8 @@ Result<int> supervise_command(const Node& node, ChildProcess& child,
                     "the session or its lease has ended, so the command was killed; the "
                     "transaction stays prepared");
     }
+    // This call has no effect and never blocks, but restarts idle_transaction_timeout_ms.
+    static_cast<void>(queue.watch_descriptor(-1));
     if (const std::optional<int> exit_status =
             child.wait_for_exit(std::min(remaining_time, kAdopterPollInterval))) {
       return *exit_status;
@@ -100,6 +102,8 @@ Result<int> run_adopter_command(Node& node, const AdoptedTransaction& adopted,
   const Result<posix::FileDescriptor> file =
       publish_adopted_locks(node, adopted, options.global_id);
   INTERLOCK_RETURN_IF_ERROR(file.get_status());
+  Result<CompletionQueue> queue = node.create_queue();
+  INTERLOCK_RETURN_IF_ERROR(queue.get_status());
   treat_signal_as_termination(SIGHUP);
   treat_signal_as_termination(SIGQUIT);
   posix::TerminationSignals signals;
@@ -107,7 +111,7 @@ Result<int> run_adopter_command(Node& node, const AdoptedTransaction& adopted,
                                                     .inherited_descriptors = {file->get()},
                                                     .is_user_command = true});
   INTERLOCK_RETURN_IF_ERROR(child.get_status());
-  return supervise_command(node, *child, signals);
+  return supervise_command(node, *queue, *child, signals);
 }
 
 Result<int> adopt_and_run_command(const AdoptPreparedOptions& options) {

@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "posix/files.hpp"
+#include "posix/standard_descriptors.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -35,6 +36,9 @@ int execute_external_command(char** arguments) {
 }
 
 int run_command_line(int argument_count, char** arguments) {
+  if (const Status status = posix::reserve_standard_descriptors(); !status.is_ok()) {
+    return report_status(status);
+  }
   if (argument_count > 1 && is_external_command(arguments[1])) {
     return execute_external_command(arguments);
   }
