@@ -6,6 +6,7 @@
 #include "admin/history/wait_recorder.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
+#include "config/agent_options.hpp"
 #include "config/key_file.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
@@ -154,6 +155,10 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
     return Status(
         StatusCode::invalid_argument,
         fmt::format("{} has no node with id = {}", escape_bytes(config_path.native()), id));
+  }
+  // `interlock node` does this only once, since a rejoin may follow the removal of a node.
+  if (!connections) {
+    verify_agents(*config);
   }
   CurrentKeys current_keys = load_current_keys(config->key_file);
   if (current_keys.keys.empty()) {

@@ -13,6 +13,9 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
       return "could not be started";
     case kAgentAbandoned:
       return "lost the node that ran it";
+    case kAgentHostChanged:
+      return "was not started, since the node now has another address and its options may name the "
+             "new host";
     default:
       return fmt::format("exited with status {}", outcome);
   }

@@ -13,12 +13,14 @@ inline constexpr Duration kAgentRetryInterval = std::chrono::milliseconds(500);
 inline constexpr std::uint32_t kAgentTimeout = 256;
 inline constexpr std::uint32_t kAgentNotStarted = 257;
 inline constexpr std::uint32_t kAgentAbandoned = 258;
+inline constexpr std::uint32_t kAgentHostChanged = 259;
 
 // Asks the driver to run the fence agent of `node`: to unfence it if it is the local node, and
 // otherwise to fence it.
 struct AgentRequest {
   NodeId node = 0;
   MonotonicTime deadline;
+  std::uint64_t address_hash = 0;  // Of the incarnation to fence.
 };
 
 // Reported once no process of the attempt can run any more.

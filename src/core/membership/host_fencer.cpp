@@ -11,7 +11,7 @@ void HostFencer::install_record(MonotonicTime now, const MembershipRecord& recor
     Attempt& attempt = attempts_[node];
     if (fence.runner == self) {
       if (!std::exchange(attempt.is_started, true)) {
-        requests_.push_back({node, attempt.deadline});
+        requests_.push_back({node, attempt.deadline, fence.address_hash});
       }
     } else if (fence.state != HostFenceState::pending || fence.runner != MemberId::none) {
       attempt = {};

@@ -4,7 +4,6 @@
 #include <spdlog/logger.h>
 
 #include "base/text.hpp"
-#include "config/agent_options.hpp"
 #include "config/config_schema.hpp"
 #include "fencing/agent_process.hpp"
 #include "posix/clock.hpp"
@@ -21,8 +20,8 @@ AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog:
     : config_(config),
       local_node_(local_node),
       logger_(logger),
-      handle_result_(std::move(handle_result)) {
-  verify_agents(config);
+      handle_result_(std::move(handle_result)),
+      selector_(config) {
   if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
     processes_.emplace(get_companion_file(node.pid_file, ".processes"));
     if (std::ranges::count(processes_->find_running_processes(), ::getpid()) != 0) {
@@ -80,15 +79,22 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) {
       return {node.id};
     }
   }
-  const std::string_view action =
-      is_unfencing ? "on" : kFenceActionNames.at(static_cast<std::size_t>(node.fence_action));
-  const std::string attempt = fmt::format("{} with action={} for node {}",
-                                          escape_bytes(node.fence_agent.native()), action, node.id);
-  std::uint32_t outcome = kAgentNotStarted;
+  std::string attempt =
+      fmt::format("{} for node {}", escape_bytes(node.fence_agent.native()), node.id);
+  std::uint32_t outcome = kAgentHostChanged;
   std::string cause;
   try {
-    outcome = run_agent(node, action, request.deadline);
+    if (const std::optional<AgentInvocation> invocation =
+            is_unfencing ? load_invocation(node)
+                         : selector_.select_agent(node.id, request.address_hash)) {
+      const std::string_view action =
+          is_unfencing ? "on" : kFenceActionNames.at(static_cast<std::size_t>(invocation->action));
+      attempt = fmt::format("{} with action={} for node {}",
+                            escape_bytes(invocation->agent.native()), action, node.id);
+      outcome = run_agent(*invocation, action, request.deadline);
+    }
   } catch (const std::exception& error) {
+    outcome = kAgentNotStarted;
     cause = fmt::format(": {}", error.what());
   }
   if (outcome == 0) {
@@ -99,12 +105,12 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) {
           fmt::format("{} {}, and is retried{}", attempt, describe_agent_outcome(outcome), cause)};
 }
 
-std::uint32_t AgentRunner::run_agent(const NodeConfig& node, std::string_view action,
+std::uint32_t AgentRunner::run_agent(const AgentInvocation& invocation, std::string_view action,
                                      MonotonicTime deadline) {
   // Of several `action` lines, an agent takes the last.
-  const std::string input = fmt::format("{}\naction={}\n", load_agent_options(node), action);
+  const std::string input = fmt::format("{}\naction={}\n", invocation.options, action);
   const MonotonicTime start_time = posix::read_boot_clock();
-  AgentProcess process(node.fence_agent, deadline - start_time, stop_source_.get_token());
+  AgentProcess process(invocation.agent, deadline - start_time, stop_source_.get_token());
   // After a pause of this thread, the agent's timeout would end too long after `deadline`.
   if (posix::read_boot_clock() >= std::min(deadline, start_time + kMaxAgentOverrun / 2)) {
     return kAgentTimeout;

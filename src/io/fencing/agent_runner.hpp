@@ -7,6 +7,7 @@
 #include <map>
 
 #include "config/cluster_config.hpp"
+#include "fencing/agent_selector.hpp"
 #include "fencing/process_list.hpp"
 #include "membership/host_fence.hpp"
 #include "posix/signals.hpp"
@@ -19,8 +20,8 @@ class AgentRunner {
   using ResultHandler = std::function<void(AgentResult)>;
 
   // `config` and `logger` must outlive the runner. `handle_result` runs on any thread.
-  // Throws std::invalid_argument if this host lacks an agent or an options file of `config`, or if
-  // this process used the previous incarnation. Otherwise it may throw std::runtime_error.
+  // Throws std::invalid_argument if this process used the previous incarnation. Otherwise it may
+  // throw std::runtime_error.
   AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog::logger& logger,
               ResultHandler handle_result);
   AgentRunner(const AgentRunner&) = delete;
@@ -40,7 +41,8 @@ class AgentRunner {
   void report_result(AgentResult result);
   AgentResult run_request(const AgentRequest& request);
   // Returns the outcome. Throws if the agent cannot start.
-  std::uint32_t run_agent(const NodeConfig& node, std::string_view action, MonotonicTime deadline);
+  std::uint32_t run_agent(const AgentInvocation& invocation, std::string_view action,
+                          MonotonicTime deadline);
   // Returns an empty string if there are none.
   std::string describe_old_processes();
 
@@ -48,6 +50,7 @@ class AgentRunner {
   const NodeId local_node_;
   spdlog::logger& logger_;
   const ResultHandler handle_result_;
+  AgentSelector selector_;
   std::optional<ProcessList> processes_;
   std::array<std::string, kMaxNodeCount> logged_errors_;
   std::stop_source stop_source_;

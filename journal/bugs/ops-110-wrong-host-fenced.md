@@ -1,0 +1,15 @@
+# OPS-110: after the replacement of a host, the agent fenced the wrong one
+
+**Found by** a model-run tester of the operator's procedures.
+
+**Symptom.** A live holder's lock moved. A pending fence of the old host was retried with the new host's options. Or the runbook left the old options in place for the new host.
+
+**Cause.** Options were read by node ID at each attempt, whatever the address of the incarnation. The runbook had no step for them.
+
+**Fix.** An attempt reads the options only while the configuration file gives the node the incarnation's address. Otherwise it uses those that it read for that address, or does not start.
+Freezing the options at the eviction was rejected, since an operator must be able to correct a password.
+The second case is fixed in the runbook alone: the options are the agent's own, and equal ones can be right for two hosts, as with `fence_scsi`.
+
+**Cost.** A fence of an incarnation whose address no member's file has needs `confirm-fence`. That includes a record that was restored from another cluster.
+
+**Test.** `tests/regression/operations/replaced_host_is_not_fenced.py`.

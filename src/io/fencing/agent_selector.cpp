@@ -1,0 +1,39 @@
+#include "fencing/agent_selector.hpp"
+
+#include "config/agent_options.hpp"
+#include "membership/host_fence.hpp"
+
+namespace interlock::fencing {
+
+AgentInvocation load_invocation(const NodeConfig& node) {
+  return {node.fence_agent, node.fence_action, load_agent_options(node)};
+}
+
+std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
+                                                           std::uint64_t address_hash) {
+  const auto has_address = [address_hash](const NodeConfig& entry) {
+    return hash_address(format_address(entry.address)) == address_hash;
+  };
+  Selection& selection = selections_.at(node);
+  if (std::exchange(selection.address_hash, address_hash) != address_hash) {
+    selection.invocation.reset();
+  }
+  const NodeConfig& initial = *config_.find_node(node);
+  const NodeConfig current = read_current_node(node).value_or(initial);
+  if (has_address(current)) {
+    AgentInvocation invocation = load_invocation(has_address(initial) ? initial : current);
+    // A replacement changes the address first, which may have happened since the first read.
+    if (has_address(read_current_node(node).value_or(current))) {
+      selection.invocation = std::move(invocation);
+    }
+  }
+  return selection.invocation;
+}
+
+std::optional<NodeConfig> AgentSelector::read_current_node(NodeId node) const {
+  const Result<ClusterConfig> config = load_config(config_.source_file);
+  const NodeConfig* entry = config.is_ok() ? config->find_node(node) : nullptr;
+  return entry != nullptr && !entry->fence_agent.empty() ? std::optional(*entry) : std::nullopt;
+}
+
+}  // namespace interlock::fencing

@@ -1,0 +1,47 @@
+// Finds the agent and the options that fence the host on which an incarnation ran.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "config/cluster_config.hpp"
+
+namespace interlock::fencing {
+
+struct AgentInvocation {
+  std::filesystem::path agent;
+  FenceAction action{};
+  std::string options;
+};
+
+// Throws as load_agent_options().
+AgentInvocation load_invocation(const NodeConfig& node);
+
+// An options file belongs to a node ID, and so names the host that the configuration file now
+// gives that node. After a replacement, that is not the host of the earlier incarnation.
+//
+// Calls for different nodes may run concurrently.
+class AgentSelector {
+ public:
+  // `config` is that of the local node's start, and outlives the selector.
+  explicit AgentSelector(const ClusterConfig& config) : config_(config) {}
+
+  // Reads the options if `node`, which has an agent, still has the address of `address_hash`.
+  // Otherwise returns those of an earlier call for that address, or nothing. Throws as
+  // load_agent_options().
+  std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
+
+ private:
+  struct Selection {
+    std::uint64_t address_hash = 0;
+    std::optional<AgentInvocation> invocation;
+  };
+
+  // Returns nothing if the file is unusable, or has no agent for `node`.
+  std::optional<NodeConfig> read_current_node(NodeId node) const;
+
+  const ClusterConfig& config_;
+  std::array<Selection, kMaxNodeCount> selections_;
+};
+
+}  // namespace interlock::fencing
