@@ -17,7 +17,7 @@ install(FILES ${PROJECT_BINARY_DIR}/interlock.pc DESTINATION ${CMAKE_INSTALL_LIB
 install(FILES man/interlock.3 DESTINATION ${CMAKE_INSTALL_MANDIR}/man3)
 # The layout is that of the source tree, so the relative links resolve.
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES CHANGELOG.md README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 if(INTERLOCK_BUILD_PROGRAM)
   # The program finds the plugin at ../lib/interlock, whatever CMAKE_INSTALL_LIBDIR is.

@@ -1,8 +1,8 @@
 """The collection and the verdicts of tests/regression, and the list of known issues."""
 
 import pytest
-from support.cluster import REPOSITORY
-from support.known_issues import KNOWN_ISSUE_IDS, BugReproducedError, parse_known_issue_ids
+from support.known_issues import (OPEN_BUG_IDS, PERMANENT_LIMIT_IDS, BugReproducedError,
+                                  parse_known_issue_ids)
 from support.regression_scripts import TIMEOUT_S, Case, parse_cases, run_script
 
 pytestmark = pytest.mark.release_only
@@ -37,5 +37,5 @@ def test_only_whole_entries_are_known_issues():
     assert parse_known_issue_ids("**A-1**\n- **A-2** as A-3\n- **A-4, in part** a\n") == {"A-2"}
 
 
-def test_readme_lists_only_known_issues():
-    assert parse_known_issue_ids((REPOSITORY / "README.md").read_text()) <= KNOWN_ISSUE_IDS
+def test_no_open_bug_is_also_a_permanent_limit():
+    assert OPEN_BUG_IDS and PERMANENT_LIMIT_IDS and not OPEN_BUG_IDS & PERMANENT_LIMIT_IDS

@@ -1,4 +1,4 @@
-"""The marker `bug`. A test is expected to fail while docs/known-issues.md lists its bug."""
+"""The marker `bug`. A test is expected to fail while the known issues list its bug."""
 
 import re
 
@@ -18,12 +18,14 @@ def parse_known_issue_ids(page_text):
     return set(re.findall(rf"^- \*\*({BUG_ID_PATTERN})\*\*", page_text, re.MULTILINE))
 
 
-KNOWN_ISSUE_IDS = parse_known_issue_ids((REPOSITORY / "docs/known-issues.md").read_text())
+OPEN_BUG_IDS = parse_known_issue_ids((REPOSITORY / "README.md").read_text())
+PERMANENT_LIMIT_IDS = parse_known_issue_ids((REPOSITORY / "docs/known-issues.md").read_text())
+KNOWN_ISSUE_IDS = OPEN_BUG_IDS | PERMANENT_LIMIT_IDS
 
 
 def apply_bug_marker(item, bug_id, is_deterministic=True, is_control=False):
     if bug_id in KNOWN_ISSUE_IDS and not is_control:
-        item.add_marker(pytest.mark.xfail(reason=f"docs/known-issues.md lists {bug_id}",
+        item.add_marker(pytest.mark.xfail(reason=f"{bug_id} is a known issue",
                                           raises=BugReproducedError, strict=is_deterministic))
 
 

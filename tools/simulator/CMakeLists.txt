@@ -21,7 +21,7 @@ interlock_add_component(simulator
           checks/demand_checker.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 target_compile_definitions(interlock_simulator INTERFACE
-  INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/docs/known-issues.md")
+  INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/README.md")
 
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)

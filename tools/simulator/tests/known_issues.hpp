@@ -9,7 +9,7 @@
 
 namespace interlock::simulator {
 
-// The bug must show exactly while docs/known-issues.md lists `bug_id`.
+// The bug must show exactly while README.md lists `bug_id`.
 inline void expect_bug_only_if_listed(std::string_view bug_id, bool is_reproduced,
                                       std::string_view measurement) {
   std::ostringstream page;
