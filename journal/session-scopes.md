@@ -38,4 +38,4 @@ A connection outside a scope reads `/proc` once, and makes one hash lookup per c
 `tests/test_socket_library_faults.py` books seats with redis-py, redis-rb and node-redis.
 
 It first hung. The wrong guess was that node-redis keeps its queue after a reconnection. Its parser (4.5.1) keeps a partial array through one, and then never completes another reply.
-The node sends the array of `EXEC` as its commands complete, so a kill can cut it. That is a hang and no wrong reply, and the test's program opens a new client after such an error.
+The node sent the array of `EXEC` as its commands completed, so a kill cut it. It now withholds the array ([SOCK-10](bugs/sock-10-partial-exec-reply.md)).

@@ -76,6 +76,24 @@ def test_push_follows_the_reply_to_exec(cluster, client, name):
     assert busy_id > 0 and pong == "PONG" and client.read_push() == ("granted", lock_id, "EX")
 
 
+@pytest.mark.bug("SOCK-10")
+def test_termination_leaves_no_partial_reply_to_exec(cluster, client, name):
+    holder = cluster.connect(1, protocol=3)
+    holder.acquire_lock(name, "EX")
+    client_id = client.run_command("CLIENT", "ID")
+    replies = client.run_pipeline([("MULTI",), ("PING",), ("LOCK", name, "EX")])
+    assert replies == ["OK", "QUEUED", "QUEUED"]
+    client.send_command("EXEC")
+    assert holder.read_push()[0] == "blocking"
+    assert cluster.connect(0).run_command("CLIENT", "KILL", "ID", client_id) == 1
+    assert client.socket.recv(100) == b""
+
+
+def test_block_with_replies_beyond_the_output_limit_completes(client):
+    replies = client.run_pipeline([("MULTI",), *[("DISK.READ", 0, 8 << 20)] * 5, ("EXEC",)])
+    assert list(map(len, replies[-1])) == [8 << 20] * 5
+
+
 def test_pipeline_of_long_blocks(client, name):
     block = [("MULTI",), *[("LOCK", f"{name}/{index}", "EX") for index in range(600)],
              ("UNLOCKALL",), ("EXEC",)]

@@ -564,6 +564,9 @@ interlock_status interlock_node_write_disk(interlock_node* node, uint64_t offset
 /* Makes every completed write durable. */
 interlock_status interlock_node_flush_disk(interlock_node* node);
 interlock_status interlock_node_get_disk_size(const interlock_node* node, uint64_t* byte_count);
+/* Lets this handle and its queues write at 2^59 + offset, which a disk that the SQLite extension
+ * has formatted requires. Such a write can destroy the databases. */
+interlock_status interlock_node_allow_owner_writes(interlock_node* node);
 
 /* Transactions. A handle is this node's part of a transaction, and owns its locks. */
 

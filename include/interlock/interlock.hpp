@@ -432,6 +432,8 @@ class INTERLOCK_API Node {
   Status write_disk(std::uint64_t offset, std::span<const std::byte> bytes, bool is_durable = true);
   Status flush_disk();
   std::uint64_t get_disk_size() const;
+  // Until this call, an offset with kDiskOwnerFlag is outside the disk, also for the queues.
+  void allow_owner_writes();
 
   // For the node that recovers `incarnation`: its retained locks, in no order. A name may repeat.
   // A name that only `incarnation` knew is missing, and grants nothing until complete_recovery().

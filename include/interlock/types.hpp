@@ -25,7 +25,8 @@ inline constexpr std::size_t kMaxLabelSize = 255;
 inline constexpr std::size_t kMaxGlobalIdSize = 255;
 
 // Once the SQLite extension has formatted the shared disk, a write fails with `invalid_argument`
-// unless its offset has this bit set. Such a write can destroy the databases.
+// unless its offset has this bit set, which needs Node::allow_owner_writes(). Such a write can
+// destroy the databases.
 inline constexpr std::uint64_t kDiskOwnerFlag = std::uint64_t{1} << 59;
 
 // From 0 to kMaxNodeCount - 1.

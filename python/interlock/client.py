@@ -139,6 +139,10 @@ class Client:
         """Returns once `data` is durable."""
         self._connection.run_call(client_calls.write_disk(offset, data))
 
+    def allow_owner_writes(self) -> None:
+        """Permits writes at 2**59 + offset, which can destroy the SQLite databases of the disk."""
+        self._connection.run_call(client_calls.run_command("DISK.OWNER"))
+
     def get_disk_size(self) -> int:
         return self._connection.run_call(client_calls.run_query(int, "DISK.SIZE"))
 

@@ -49,12 +49,8 @@ end
 JAVASCRIPT_SOURCE = """
 (async () => {
   const options = process.argv[2] == "default" ? {} : {reconnectStrategy: () => 1};
-  const open = async () => {
-    const client = require("redis").createClient({socket: {path: process.argv[1], ...options}});
-    await client.on("error", () => {}).connect();
-    return client;
-  };
-  let client = await open();
+  const client = require("redis").createClient({socket: {path: process.argv[1], ...options}});
+  await client.on("error", () => {}).connect();
   const format = reply => reply instanceof Error ? "!" + reply.message : reply;
   for await (const line of require("readline").createInterface({input: process.stdin})) {
     const [style, commands] = JSON.parse(line);
@@ -63,11 +59,6 @@ JAVASCRIPT_SOURCE = """
                   .catch(error => commands.map(() => error))
         : Promise.all(commands.map(command => client.sendCommand(command).catch(error => error))));
     console.log(JSON.stringify(replies.map(format)));
-    // The parser of 4.5.1 keeps a partial array through a reconnection, and then hangs.
-    if (style == "multi" && /Socket closed|ECONNRESET|EPIPE/.test(replies[0]?.message)) {
-      client.disconnect().catch(() => {});
-      client = await open();
-    }
   }
   process.exit(0);
 })();

@@ -117,6 +117,9 @@ class Client:
     async def write_disk(self, offset: int, data: bytes) -> None:
         await self._connection.run_call(client_calls.write_disk(offset, data))
 
+    async def allow_owner_writes(self) -> None:
+        await self._connection.run_call(client_calls.run_command("DISK.OWNER"))
+
     async def get_disk_size(self) -> int:
         return await self._connection.run_call(client_calls.run_query(int, "DISK.SIZE"))
 

@@ -301,6 +301,10 @@ static void test_disk(void) {
   EXPECT(memcmp(buffer, "abcdef", sizeof buffer) == 0);
   EXPECT_OK(interlock_node_get_disk_size(nodes[1], &disk_size));
   EXPECT(interlock_node_read_disk(nodes[1], disk_size, buffer, 1) == INTERLOCK_INVALID_ARGUMENT);
+  const uint64_t owner_offset = (UINT64_C(1) << 59) + 5;
+  EXPECT_INVALID(interlock_node_write_disk(nodes[1], owner_offset, "x", 1, true), "outside");
+  EXPECT_OK(interlock_node_allow_owner_writes(nodes[1]));
+  EXPECT_OK(interlock_node_write_disk(nodes[1], owner_offset, "x", 1, true));
   EXPECT_INVALID(interlock_node_read_disk(nodes[1], 0, NULL, 1), "buffer is NULL");
 }
 

@@ -268,6 +268,10 @@ interlock_status interlock_node_flush_disk(interlock_node* node) {
   return run_call([&] { return unwrap(node).flush_disk(); });
 }
 
+interlock_status interlock_node_allow_owner_writes(interlock_node* node) {
+  return run_call([&] { unwrap(node).allow_owner_writes(); });
+}
+
 interlock_status interlock_node_get_disk_size(const interlock_node* node, uint64_t* byte_count) {
   return run_call(
       [&] { require_pointer(byte_count, "byte_count") = unwrap(node).get_disk_size(); });

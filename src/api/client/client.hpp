@@ -130,6 +130,8 @@ class Client : public std::enable_shared_from_this<Client> {
   // The queues whose exported descriptors contain that socket.
   std::atomic<int>& get_socket_watcher_count() { return socket_watcher_count_; }
   // The asynchronous writes whose completion the application has not seen.
+  void allow_owner_writes() { allows_owner_writes_ = true; }
+  bool allows_owner_writes() const { return allows_owner_writes_; }
   std::atomic<std::uint64_t>& get_write_count() { return write_count_; }
 
   // Returns the calling thread's session, which lasts as long as this client. Throws
@@ -233,6 +235,7 @@ class Client : public std::enable_shared_from_this<Client> {
   DataSlotPool data_slots_{*this};
   CommitNumberIssuer commit_numbers_;
   alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
+  std::atomic<bool> allows_owner_writes_ = false;
   std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
   std::atomic<int> socket_watcher_count_ = 0;
 };

@@ -6,8 +6,8 @@ namespace interlock::detail {
 
 Result<DiskTransfer> DiskTransfer::create(Client& client, const DiskCall& call) try {
   const std::size_t size = call.buffer.size();
-  const std::uint64_t offset =
-      call.type == OperationType::write_disk ? call.offset & ~kDiskOwnerFlag : call.offset;
+  const bool may_have_flag = call.type == OperationType::write_disk && client.allows_owner_writes();
+  const std::uint64_t offset = may_have_flag ? call.offset & ~kDiskOwnerFlag : call.offset;
   INTERLOCK_RETURN_IF_ERROR(validate_disk_range(offset, size, client.get_page().disk_size));
   DiskTransfer transfer;
   transfer.buffer_ = call.buffer;

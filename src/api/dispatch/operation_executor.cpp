@@ -2,6 +2,7 @@
 
 #include "base/status_macros.hpp"
 #include "lock/mode.hpp"
+#include "posix/descriptor_limit.hpp"
 #include "protocol/lockspace_access.hpp"
 #include "protocol/validation.hpp"
 
@@ -665,6 +666,10 @@ Status OperationExecutor::open_queue() {
   posix::FileDescriptor descriptor = client_.take_descriptor(operation_.lock);
   if (!descriptor.is_open()) {
     return {StatusCode::io_error, "the node's process has no free file descriptor"};
+  }
+  if (client_.is_attached() && !posix::is_client_descriptor(descriptor.get())) {
+    return {RetryCause::limit, fmt::format("the node is near its limit of {} open files",
+                                           posix::get_descriptor_limit())};
   }
   Port& port =
       context_.ports.add_port(client_, client_.channel->map_block<QueueBlock>(operation_.argument));

@@ -300,6 +300,8 @@ Status Node::flush_disk() {
 
 std::uint64_t Node::get_disk_size() const { return client_->get_page().disk_size; }
 
+void Node::allow_owner_writes() { client_->allow_owner_writes(); }
+
 Result<std::vector<RetainedLock>> Node::list_retained_locks(Incarnation incarnation) {
   const posix::CancellationGuard cancellation_guard;
   Operation operation{.type = OperationType::list_retained_locks};

@@ -37,7 +37,9 @@ void run_operations(CompletionQueue& queue, std::span<const Operation> operation
 
 }  // namespace
 
-NodeDisk::NodeDisk(Node& node) : node_(node), queue_(get_or_throw(node.create_queue())) {}
+NodeDisk::NodeDisk(Node& node) : node_(node), queue_(get_or_throw(node.create_queue())) {
+  node.allow_owner_writes();
+}
 
 void NodeDisk::read_all(std::span<const DiskRead> reads) {
   run_operations(queue_, reads, [this](const DiskRead& read) {

@@ -133,6 +133,8 @@ class ClientSession {
 
   void allow_unguarded_writes() { allows_unguarded_writes_ = true; }
   bool allows_unguarded_writes() const { return allows_unguarded_writes_; }
+  void allow_owner_writes() { allows_owner_writes_ = true; }
+  bool allows_owner_writes() const { return allows_owner_writes_; }
 
   // A `failed` push with TRYAGAIN then also has the cause.
   void enable_pushed_causes() { pushes_causes_ = true; }
@@ -268,6 +270,7 @@ class ClientSession {
   SessionScope scope_ = SessionScope::none;
   bool has_used_locks_ = false;
   bool allows_unguarded_writes_ = false;
+  bool allows_owner_writes_ = false;
   bool pushes_causes_ = false;
   bool has_new_push_ = false;
   bool has_input_ended_ = false;

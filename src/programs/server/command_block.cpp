@@ -50,6 +50,7 @@ std::size_t CommandBlock::queue_command(Arguments arguments, std::size_t command
     return leave_queue(State::none) + command_size;
   }
   if (is_command("EXEC")) {
+    writer.withhold_output();
     writer.begin_array(queued_count_);
     leave_queue(State::executing);
     return 0;
@@ -76,6 +77,7 @@ std::size_t CommandBlock::queue_command(Arguments arguments, std::size_t command
 
 void CommandBlock::end_execution(RespWriter& writer) {
   state_ = State::none;
+  writer.release_output();
   pushes_.get_buffer().move_bytes_to(writer.get_buffer());
 }
 

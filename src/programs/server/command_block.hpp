@@ -13,7 +13,8 @@ class ClientSession;
 //
 // They stay at the start of the connection's input. EXEC writes the header of an array, and they
 // then run as any pipeline does, so their replies are its elements. The EXEC that follows them in
-// the input then runs too, and ends the block.
+// the input then runs too, and ends the block. The array is withheld until then, or up to
+// kMaxUnsentOutputSize, since a partial one hangs some libraries after their reconnection.
 //
 // Invariant: no command of a block runs unless all of them are valid, none got LOCKSLOST as it was
 // queued, and EXEC has arrived.

@@ -74,6 +74,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"DISK.WRITE", " offset bytes name", 2, 3, run_disk_write},
     {"LEASE", "", 0, 0, run_lease, Requirement::request},
     {"DISK.UNGUARDED", "", 0, 0, run_disk_unguarded, Requirement::none},
+    {"DISK.OWNER", "", 0, 0, run_disk_owner, Requirement::none},
     {"DISK.SIZE", "", 0, 0, run_disk_size, Requirement::query},
     {"LOCATE", " name", 1, 1, run_locate, Requirement::query},
     {"LOCK.QUERY", " name", 1, 1, run_lock_query, Requirement::query},

@@ -82,6 +82,7 @@ Progress run_prepared_end(ClientSession& session, Arguments arguments);
 Progress run_disk_read(ClientSession& session, Arguments arguments);
 Progress run_disk_write(ClientSession& session, Arguments arguments);
 Progress run_disk_unguarded(ClientSession& session, Arguments arguments);
+Progress run_disk_owner(ClientSession& session, Arguments arguments);
 Progress run_disk_size(ClientSession& session, Arguments arguments);
 
 // connection_commands.cpp

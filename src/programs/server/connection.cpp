@@ -42,13 +42,13 @@ void Connection::queue_command(Arguments arguments, std::size_t size) {
 
 Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_command) {
   ServerState& server = session_.get_server();
-  const ByteQueue& output = session_.get_writer().get_buffer();
+  RespWriter& writer = session_.get_writer();
   CommandBlock& block = session_.get_block();
   const std::size_t initial_input_size = input_.get_size();
-  const std::size_t initial_output_size = output.get_size();
+  const std::size_t initial_output_size = writer.get_unsent_size();
   for (std::size_t count = 0;
        count < max_command_count_ && initial_input_size - input_.get_size() < kMaxBytesPerSlice &&
-       output.get_size() - initial_output_size < kMaxBytesPerSlice;
+       writer.get_unsent_size() - initial_output_size < kMaxBytesPerSlice;
        ++count) {
     if (input_.is_empty() || session_.has_input_ended()) {
       return Pause::input_needed;
@@ -56,7 +56,8 @@ Connection::Pause Connection::run_commands(auto&& is_wrong_thread, auto&& end_co
     if (session_.is_busy()) {
       return Pause::command_blocked;
     }
-    if (output.get_size() >= kMaxUnsentOutputSize) {
+    if (writer.get_unsent_size() >= kMaxUnsentOutputSize) {
+      writer.release_output();
       return Pause::output_full;
     }
     const ParseResult result =
@@ -110,7 +111,7 @@ void Connection::run_time_slice(bool may_use_engine_thread, std::size_t max_comm
   if (!socket_.is_open()) {
     return;
   }
-  if (session_.has_unconfirmed_exchanges() && session_.get_writer().get_buffer().is_empty() &&
+  if (session_.has_unconfirmed_exchanges() && session_.get_writer().get_output().is_empty() &&
       !session_.get_block().is_executing() && socket_.is_output_read()) {
     session_.confirm_exchanges();
   }
@@ -167,7 +168,7 @@ void Connection::prefetch_commands() {
 }
 
 bool Connection::can_defer_output() {
-  const std::size_t size = session_.get_writer().get_buffer().get_size();
+  const std::size_t size = session_.get_writer().get_output().get_size();
   const bool has_push = session_.take_push_flag();
   return !has_push && !socket_.can_continue_write() && size > 0 && size < kMaxDeferredOutputSize &&
          !socket_.has_peer_shut_down() && session_.has_pending_reply() &&
@@ -176,18 +177,18 @@ bool Connection::can_defer_output() {
 
 // Peeked input stays in the socket only until a reply that is certain to follow.
 bool Connection::should_write() {
-  return socket_.is_open() && (!session_.get_writer().get_buffer().is_empty() ||
+  return socket_.is_open() && (!session_.get_writer().get_output().is_empty() ||
                                (socket_.has_peeked_input() && !session_.has_pending_reply()));
 }
 
 void Connection::write_output() {
   end_write();
-  socket_.write_output(session_.get_writer().get_buffer());
+  socket_.write_output(session_.get_writer().get_output());
   resume_after_write();
 }
 
 void Connection::begin_write() {
-  socket_.begin_write(session_.get_writer().get_buffer());
+  socket_.begin_write(session_.get_writer().get_output());
   resume_after_write();
 }
 
@@ -200,14 +201,14 @@ bool Connection::try_end_write() {
 
 void Connection::end_write() {
   if (is_writing()) {
-    socket_.end_write(session_.get_writer().get_buffer());
+    socket_.end_write(session_.get_writer().get_output());
     resume_after_write();
   }
 }
 
 void Connection::resume_after_write() {
   if (pause_ == Pause::output_full &&
-      session_.get_writer().get_buffer().get_size() < kMaxUnsentOutputSize) {
+      session_.get_writer().get_unsent_size() < kMaxUnsentOutputSize) {
     pause_ = Pause::slice_used;
   }
 }
@@ -231,7 +232,7 @@ bool Connection::has_ended() {
   const bool has_more_input =
       !session_.has_input_ended() && (!socket_.has_peer_shut_down() || socket_.is_readable());
   return !has_more_input && pause_ == Pause::input_needed && !session_.is_busy() &&
-         session_.get_writer().get_buffer().is_empty();
+         session_.get_writer().get_output().is_empty();
 }
 
 bool Connection::has_work() const {

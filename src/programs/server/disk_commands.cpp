@@ -32,6 +32,10 @@ Progress run_disk_write(ClientSession& session, Arguments arguments) {
   if (!offset.is_ok()) {
     return session.reply_with_status(offset.get_status());
   }
+  if ((*offset & kDiskOwnerFlag) != 0 && !session.allows_owner_writes()) {
+    return session.reply_with_error(fmt::format(
+        "offset {} is outside the disk; a write with the owner flag needs DISK.OWNER", *offset));
+  }
   if (arguments.size() == 3) {
     const std::optional<bool> has_lock = session.get_locks().has_write_lock(arguments[2]);
     if (!has_lock) {
@@ -57,6 +61,11 @@ Progress run_disk_write(ClientSession& session, Arguments arguments) {
 Progress run_disk_unguarded(ClientSession& session, Arguments /*arguments*/) {
   session.allow_unguarded_writes();
   session.begin_scope(SessionScope::connection);  // Its client never reconnects.
+  return session.reply_with_status({});
+}
+
+Progress run_disk_owner(ClientSession& session, Arguments /*arguments*/) {
+  session.allow_owner_writes();
   return session.reply_with_status({});
 }
 

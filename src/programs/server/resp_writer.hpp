@@ -18,7 +18,23 @@ std::string_view get_error_code(StatusCode code);
 // Encodes RESP2 or RESP3 values into the output buffer that it owns. Not thread-safe.
 class RespWriter {
  public:
+  // Where the next reply goes.
   ByteQueue& get_buffer() { return buffer_; }
+  // What may be sent.
+  ByteQueue& get_output() { return is_withholding_ ? earlier_output_ : buffer_; }
+  std::size_t get_unsent_size() const { return earlier_output_.get_size() + buffer_.get_size(); }
+  // Until release_output(), later replies stay out of get_output().
+  void withhold_output() {
+    std::swap(buffer_, earlier_output_);
+    is_withholding_ = true;
+  }
+  void release_output() {
+    is_withholding_ = false;
+    if (!earlier_output_.is_empty()) {
+      buffer_.move_bytes_to(earlier_output_);
+      std::swap(buffer_, earlier_output_);
+    }
+  }
   bool is_resp3() const { return is_resp3_; }
   void set_resp3(bool is_resp3) { is_resp3_ = is_resp3; }
 
@@ -57,6 +73,8 @@ class RespWriter {
   void write_number(char type, std::int64_t value);
 
   ByteQueue buffer_;
+  ByteQueue earlier_output_;  // Empty unless is_withholding_.
+  bool is_withholding_ = false;
   bool is_resp3_ = false;
 };
 

@@ -55,6 +55,7 @@ Driver::Driver(Node opened_node, Recorder& history, std::uint64_t seed)
       recorder(history),
       random(seed ^ (std::uint64_t{incarnation.number} << 32)) {
   recorder.write_record("joined", read_clock(), incarnation.node, incarnation.number);
+  node.allow_owner_writes();
   if (Result<CompletionQueue> created = node.create_queue();
       check_status(created.get_status(), "create_queue")) {
     queue.emplace(*std::move(created));

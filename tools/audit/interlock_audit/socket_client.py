@@ -167,6 +167,8 @@ def open_clients(socket_file: Path, stack: contextlib.ExitStack) -> list[interlo
     """Returns connections of one incarnation. Raises InterlockError or OSError if there is none."""
     clients = [stack.enter_context(contextlib.closing(interlock.Client(socket_file)))
                for _ in range(SESSION_COUNT + 1)]
+    for client in clients:
+        client.allow_owner_writes()
     # A lock binds its connection to the incarnation, and keeps the counter's value block.
     for index in range(COUNTER_COUNT):
         clients[index % len(clients)].acquire(encode_name(f"counter/{index}"), "NL")
