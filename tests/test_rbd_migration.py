@@ -179,5 +179,7 @@ def test_repeated_migration_keeps_later_writes(ceph):
         assert client.run_command("DISK.WRITE", 0, "later") == "OK"
         run_migration(source, target)
         assert client.run_command("DISK.READ", 0, 5) == b"later"
-        assert run_interlock("accept-image", "--config", source.config_file).returncode == 0
+        arguments = ("accept-image", "--config", source.config_file)
+        assert "since the migration" in run_interlock(*arguments).stderr
+        assert run_interlock(*arguments, "--highest-token", 1 << 50).returncode == 0
         assert is_source_usable(source)

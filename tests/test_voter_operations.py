@@ -166,13 +166,14 @@ def test_every_voter_is_replaced_online_and_a_returning_one_does_no_harm():
                 "\nmetrics_address", "\n# metrics_address"))
         cluster.config_files["old"] = old_file
         old_process = cluster.spawn_process("old", "voter", "--id", 2)
-        wait_until(lambda: "another process has started" in cluster.read_log(name),
-                   "the old process has superseded the new one")
-        wait_until(lambda: "voting" in cluster.read_log("old"), "the old process has caught up")
+        wait_until(lambda: all("voter_clients 6\n" in cluster.read_voter_metrics(peer_id)
+                               for peer_id in (0, 1)), "the old process has reached its peers")
         cluster.wait_for_redundancy()
         cluster.kill_voters(0)
         check.load.wait_for_commits(cluster.node_ids, 50)
         assert old_process.poll() is None
+        assert "another process has started" not in cluster.read_log(name)
+        assert "voting" not in cluster.read_log("old")
 
 
 def test_two_restarted_voters_wait_for_the_third_or_a_confirmation():

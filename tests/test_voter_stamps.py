@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from support.cluster import TOLERANT_TIMING
+from support.cluster import TOLERANT_TIMING, run_interlock
 from support.prepared_load import list_global_ids
 from support.resp import get_error_code
 from support.voter_cluster import (VOTER_IDS, attach_loop_device, create_voter_cluster,
@@ -215,3 +215,48 @@ def test_current_copy_of_a_stopped_cluster_is_accepted():
         swap_storage(cluster)
         assert has_node_started(cluster, 1)
         assert exchange_data(cluster.connect(1), b"two")[0] == b"one"
+
+
+def test_command_needs_a_member_or_the_storage():
+    with start_voter_cluster(2) as cluster:
+        device_file = cluster.directory / "disk.dev"
+        hidden_file = device_file.rename(cluster.directory / "hidden")
+        cluster.run_operator("lockspace", "set", "default", "--share", 5)
+        cluster.kill_nodes(0, 1)
+        assert "no running member vouches" in cluster.run_operator("evict", 0, status=1).stderr
+        hidden_file.rename(device_file)
+        assert "and fenced" in cluster.run_operator("evict", 0).stdout
+
+
+def test_reset_of_stopped_nodes_takes_the_settings_from_the_storage():
+    with start_voter_cluster(1) as cluster:
+        cluster.run_operator("lockspace", "set", "default", "--disk-access", "read_only")
+        prepare_orphan(cluster.connect(0), "xa")
+        cluster.kill_nodes(0)
+        revert_voters(cluster, [b""] * len(VOTER_IDS))
+        hidden_file = (cluster.directory / "disk.dev").rename(cluster.directory / "hidden")
+        assert "on a node's host" in cluster.run_operator(
+            "reset-voters", "--highest-token", 0, status=1).stderr
+        hidden_file.rename(cluster.directory / "disk.dev")
+        cluster.run_operator("reset-voters", "--highest-token", 0)
+        cluster.start_node(0)
+        client = cluster.connect(0)
+        client.acquire_lock("row", "EX")
+        assert get_error_code(client.run_command("DISK.WRITE", 0, b"one", "row")) == "NOPERM"
+
+
+def test_lock_log_is_discarded_only_without_a_running_member():
+    with start_voter_cluster(1) as cluster:
+        exchange_data(cluster.connect(0), b"one")
+        prepare_orphan(cluster.connect(0), "first")
+        arguments = ("accept-image", "--discard-lock-log", "--config", cluster.config_file)
+        assert "a member is running" in run_interlock(*arguments).stderr
+        assert list_global_ids(cluster.connect(0)) == ["first"]
+        cluster.kill_nodes(0)
+        assert run_interlock(*arguments).returncode == 0
+        cluster.start_node(0)
+        prepare_orphan(cluster.connect(0), "second")
+        cluster.kill_nodes(0)
+        cluster.start_node(0)
+        assert exchange_data(cluster.connect(0), b"two")[0] == b"one"
+        assert list_global_ids(cluster.connect(0)) == ["second"]

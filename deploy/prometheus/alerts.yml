@@ -83,7 +83,9 @@ groups:
           summary: "The p99 flush latency of the disk is over 100 ms. Check its device."
 
       - alert: InterlockRedundancyLost
-        expr: sum(interlock_voter_voting) < 3 or max(interlock_voter_unreachable_peers) > 0
+        expr: >-
+          sum(interlock_voter_voting) < 3 or max(interlock_voter_unreachable_peers) > 0
+          or max(interlock_unreachable_voters) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

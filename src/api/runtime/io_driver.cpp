@@ -75,6 +75,10 @@ std::string IoDriver::describe_storage_wait() const {
   return stamper_ == nullptr ? "" : stamper_->describe_wait();
 }
 
+std::uint8_t IoDriver::get_unreachable_voters() const {
+  return stamper_ == nullptr ? 0 : stamper_->get_unreachable_voters();
+}
+
 void IoDriver::post_control_reply(ControlReply reply) {
   tasks_.post_task([this, reply = std::move(reply)] {
     // The node may have told another one since that it has no lease.

@@ -56,6 +56,8 @@ class IoDriver final : public DataDevice, private transport::TransportListener {
   bool is_admitted_to_storage() const;
   // Returns what that proof waits for, or "".
   std::string describe_storage_wait() const;
+  // Bit i is set while the node gets no replies from voter i.
+  std::uint8_t get_unreachable_voters() const;
   // Follows the join and that proof. Throws std::system_error.
   void open_data_device();
   Status submit_operation(const Operation& operation, std::span<std::byte> buffer,

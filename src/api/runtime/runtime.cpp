@@ -259,6 +259,7 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
       std::move(join_delay),
       [this](const admin::StatusQuery& query, admin::NodeReport& report) {
         report_sessions(loop_.get_dispatcher().get_context(), query, report);
+        report.unreachable_voters.value = loop_.get_driver().get_unreachable_voters();
       },
       [this](bool is_quiescing) {
         return set_quiescing(loop_.get_dispatcher().get_context(), log_, is_quiescing);

@@ -65,4 +65,12 @@ bool is_fenced(const std::vector<MemberId>& fences, MemberId member) {
          });
 }
 
+std::uint32_t find_reset_epoch(const std::vector<MemberId>& fences) {
+  if (fences.size() != kMaxNodeCount) {
+    return 0;
+  }
+  const std::uint32_t epoch = get_incarnation_number(std::ranges::min(fences));
+  return std::ranges::count(fences, epoch, get_incarnation_number) > 1 ? epoch : 0;
+}
+
 }  // namespace interlock::arbiter

@@ -113,5 +113,14 @@ VoterState decode_voter_state(std::string_view bytes);
 // Returns whether `fences` has changed.
 bool add_fence(std::vector<MemberId>& fences, MemberId target);
 bool is_fenced(const std::vector<MemberId>& fences, MemberId member);
+// Returns the epoch of the latest reset of the voters, by any release, or 0. A reset fences every
+// node at that number, which no two other fences share.
+std::uint32_t find_reset_epoch(const std::vector<MemberId>& fences);
+
+// Returns the first counter of the ballots and runs of voters that are founded with a record of
+// `epoch`. So each of them exceeds all of an earlier founding, whose state files may come back.
+constexpr std::uint64_t get_founding_counter(std::uint32_t epoch) {
+  return std::uint64_t{epoch} << 32;
+}
 
 }  // namespace interlock::arbiter

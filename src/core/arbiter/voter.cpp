@@ -12,6 +12,7 @@ Voter::Voter(std::uint32_t id, std::optional<VoterState> stored_state, std::uint
       state_(stored_state_.value_or(VoterState())),
       stamps_(std::move(stored_stamps)),
       is_founded_(stored_state_.has_value()) {
+  discard_stamps_before_reset();
   begin_run(state_.runs[id_].counter);
 }
 
@@ -97,10 +98,29 @@ void Voter::add_fences(const std::vector<MemberId>& targets) {
   for (const MemberId target : targets) {
     versions_.state += add_fence(state_.fences, target) ? 1 : 0;
   }
+  discard_stamps_before_reset();
 }
 
 void Voter::add_stamps(const Stamps& stamps) {
   versions_.stamps += merge_stamps(stamps_, stamps) ? 1 : 0;
+  discard_stamps_before_reset();
+}
+
+// A reset accepts an older storage. The stored stamps may stay, since each start discards them.
+void Voter::discard_stamps_before_reset() {
+  std::erase_if(stamps_, [epoch = find_reset_epoch(state_.fences)](const Stamp& stamp) {
+    return get_incarnation_number(stamp.writer) <= epoch;
+  });
+}
+
+void Voter::found_state(const Request& request) {
+  state_.acceptor = {request.ballot, request.ballot, false, request.record};
+  add_fences(request.fences);
+  if (request.ballot.counter > run_.counter) {
+    std::ranges::fill(state_.runs, Ballot{request.ballot.counter});
+    begin_run(request.ballot.counter);
+  }
+  ++versions_.state;
 }
 
 void Voter::receive_request(MonotonicTime now, ClientId client, const Request& request) {
@@ -114,9 +134,7 @@ void Voter::receive_request(MonotonicTime now, ClientId client, const Request& r
       return;
     case Operation::found:
       if (!std::exchange(is_founded_, true)) {
-        state_.acceptor = {request.ballot, request.ballot, false, request.record};
-        add_fences(request.fences);
-        ++versions_.state;
+        found_state(request);
       }
       return;
     case Operation::confirm_state:

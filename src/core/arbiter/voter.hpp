@@ -27,6 +27,7 @@ struct VoterOutput {
 //   3. No reply has a promise, vote, fence or stamp that a crash could undo, except a refusal.
 //   4. A heartbeat never waits for a store, nor a stamp for one of the state.
 //   5. Without a state it answers no peer, so the loss of two states stops the cluster.
+//   6. Once it has the fences of a reset, it reports no stamp from before that.
 class Voter {
  public:
   static constexpr Duration kPeerRequestInterval = std::chrono::milliseconds(50);
@@ -78,6 +79,8 @@ class Voter {
   void merge_peer_states();
   void add_fences(const std::vector<MemberId>& targets);
   void add_stamps(const Stamps& stamps);
+  void discard_stamps_before_reset();
+  void found_state(const Request& request);
   void answer_client(MonotonicTime now, ClientId client, const Request& request);
   void answer_from_stored_state(ClientId client, const Request& request);
   void exchange_stamps(ClientId client, const Request& request, const Stamps& stamps);

@@ -123,8 +123,8 @@ Status make_log_damage_error(std::uint32_t partition, std::uint64_t offset,
   return {StatusCode::io_error,
           fmt::format("the lock log is damaged: {} (partition {}, offset {} of the log area). "
                       "Persistent locks may be missing from it. Restore a backup, or keep the data "
-                      "and drop every persistent lock: stop the disk service and run `interlock "
-                      "accept-image --discard-lock-log`",
+                      "and drop every persistent lock: stop the disk service, or with voters every "
+                      "node, and run `interlock accept-image --discard-lock-log`",
                       cause, partition, offset)};
 }
 

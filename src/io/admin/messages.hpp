@@ -169,6 +169,7 @@ struct NodeReport {
   AddedField<8, std::vector<AttachedProcesses>> attached_processes;  // Only with includes_keys.
   AddedField<8, bool> is_quiescing;
   AddedField<8, std::vector<LockspaceReport>> lockspaces;  // By LockspaceId.
+  AddedField<9, std::uint8_t> unreachable_voters;          // Bit i stands for voter i.
 
   bool is_member() const { return state == MemberState::member; }
   bool has_lease() const { return remaining_lease > Duration::zero(); }

@@ -71,6 +71,8 @@ void write_membership(MetricsWriter& writer, const NodeReport& report) {
   writer.add_metric("demoted_members", "Members that master no resource.",
                     record.members.size() - std::popcount(record.get_serving_nodes()));
   writer.add_metric("lease_valid", "Whether this node may deliver grants.", report.has_lease());
+  writer.add_metric("unreachable_voters", "Voters from which this node gets no replies.",
+                    std::popcount(report.unreachable_voters.value));
   writer.add_metric("unrecovered_departures", "Former members whose locks are still in force.",
                     record.departures.size());
   writer.add_metric("rebuild_age_seconds", "Age of the rebuild in progress, or 0.",

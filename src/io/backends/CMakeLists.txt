@@ -5,3 +5,4 @@ interlock_add_component(backends
             interlock_voter_client PkgConfig::xxhash)
 interlock_add_test(isolation_detector SOURCES isolation_detector_test.cpp
                    LIBRARIES interlock_backends)
+interlock_add_test(backends SOURCES freshness_test.cpp LIBRARIES interlock_backends)

@@ -2,6 +2,7 @@
 
 #include "backends/backends.hpp"
 #include "posix/clock.hpp"
+#include "voter/voter_link.hpp"
 
 namespace interlock::backends {
 namespace {
@@ -60,13 +61,20 @@ class StampedDevice final : public shared_storage::DataDevice {
   std::atomic<bool> is_closing_ = false;
 };
 
+// A rejoin has the configuration of the process's start, whose voters may have been replaced.
+std::unique_ptr<voter::QuorumArbiter> open_current_voters(ClusterConfig config) {
+  config.voters =
+      voter::load_current_voters(config.source_file, config.cluster_id).value_or(config.voters);
+  return voter::open_quorum_arbiter(config);
+}
+
 }  // namespace
 
 StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
                                std::function<void()> report_admission)
     : lease_period_(config.timing.lease_period),
       store_(open_data_store(config, config.find_node(node)->fence_action == FenceAction::off)),
-      voters_(voter::open_quorum_arbiter(config)),
+      voters_(open_current_voters(config)),
       stamper_(config, node, *store_, *voters_, std::move(report_admission)) {
   if (config.disk.backend == DiskBackend::san) {
     monitor_.emplace(config, node, stamper_, *voters_);

@@ -52,6 +52,7 @@ class Stamper {
   bool is_admitted() const { return is_admitted_; }
   // Returns the reply that every control request must get, once the node has to stop.
   std::optional<ControlReply> get_refusal() const;
+  std::uint8_t get_unreachable_voters() const { return voters_.get_unreachable_voters(); }
   // Returns what the admission waits for, or "".
   std::string describe_wait() const;
 

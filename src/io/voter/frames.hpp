@@ -28,10 +28,13 @@ enum class FrameType : std::uint8_t {
 
 // A decoder ignores trailing bytes, so that later versions can add fields.
 struct VoterHello {
+  static constexpr std::size_t kRequiredFieldCount = 4;
+
   std::uint32_t min_version = kMinVoterProtocolVersion;
   std::uint32_t max_version = kMaxVoterProtocolVersion;
   std::string cluster_id;
-  std::uint32_t voter_id = 0;  // Of the server.
+  std::uint32_t voter_id = 0;   // Of the server.
+  std::uint64_t run_token = 0;  // Of the server's runs. 0 from a client, or from 0.5.0.
 };
 
 struct Frame {

@@ -15,6 +15,8 @@ namespace interlock::voter {
 namespace {
 
 constexpr std::size_t kPathCheckSize = 16 << 10;  // More than a jumbo frame.
+// A replaced voter that returns accepts connections and answers pings, but no request.
+constexpr Duration kUnansweredRequestTimeout = std::chrono::seconds(1);
 
 class LinkedArbiter final : public QuorumArbiter {
  public:
@@ -47,6 +49,7 @@ class LinkedArbiter final : public QuorumArbiter {
   }
 
   std::uint64_t get_restart_count() const override { return restart_count_; }
+  std::uint8_t get_unreachable_voters() const override { return unreachable_voters_; }
 
   std::string describe_delay() const override {
     const std::lock_guard lock(mutex_);
@@ -103,8 +106,11 @@ class LinkedArbiter final : public QuorumArbiter {
     arbiter::ClientOutput output = client_.take_output();
     for (const arbiter::Request& request : output.requests) {
       links_.write_to_all(FrameType::message, encode(request));
+      for (std::optional<MonotonicTime>& time : unanswered_request_times_) {
+        time = time.value_or(std::chrono::steady_clock::now());
+      }
     }
-    update_delay_cause();
+    update_link_state();
     restart_count_ = client_.get_restart_count();
     for (ControlReply& reply : output.replies) {
       const Caller caller = std::move(callers_.extract(reply.id).mapped());
@@ -119,20 +125,30 @@ class LinkedArbiter final : public QuorumArbiter {
 
   void receive_frame(std::uint32_t voter_id, const Frame& frame) {
     if (frame.type == FrameType::message) {
+      unanswered_request_times_[voter_id].reset();
       client_.receive_reply(std::chrono::steady_clock::now(), voter_id,
                             arbiter::decode_reply(frame.body));
     }
   }
 
-  void update_delay_cause() {
+  void update_link_state() {
     std::vector<std::string> causes;
+    std::uint8_t unreachable_voters = 0;
+    const MonotonicTime now = std::chrono::steady_clock::now();
     for (std::uint32_t id = 0; id < kVoterCount; ++id) {
-      const VoterLink& link = links_.get_link(id);
+      VoterLink& link = links_.get_link(id);
+      const bool is_silent =
+          now - unanswered_request_times_[id].value_or(now) >= kUnansweredRequestTimeout;
+      if (is_silent) {
+        link.reconnect_if_moved(now);
+      }
+      unreachable_voters |= is_silent || !link.is_connected() ? 1 << id : 0;
       if (!link.get_failure().is_ok() && !callers_.empty()) {
         causes.push_back(fmt::format("voter {} at {}: {}", id, format_address(link.get_address()),
                                      link.get_failure().get_message()));
       }
     }
+    unreachable_voters_ = unreachable_voters;
     const std::lock_guard lock(mutex_);
     delay_cause_ = causes.size() < 2 ? "" : fmt::format("no majority: {}", fmt::join(causes, "; "));
   }
@@ -141,7 +157,10 @@ class LinkedArbiter final : public QuorumArbiter {
   arbiter::QuorumClient client_;
   std::map<std::uint64_t, Caller> callers_;  // By the ID that client_ sees.
   std::uint64_t last_caller_id_ = 0;
+  // Of the first request since each voter's latest reply.
+  std::array<std::optional<MonotonicTime>, kVoterCount> unanswered_request_times_;
   std::atomic<std::uint64_t> restart_count_ = 0;
+  std::atomic<std::uint8_t> unreachable_voters_ = 0;
   mutable std::mutex mutex_;  // For the next three. Only the thread writes delay_cause_.
   std::vector<Submission> submissions_;
   bool is_stopping_ = false;

@@ -16,6 +16,8 @@ class QuorumArbiter : public shared_storage::Arbiter {
                                ReplyCallback callback) = 0;
   // As QuorumClient::get_restart_count(). It includes the quorum of each callback that has begun.
   virtual std::uint64_t get_restart_count() const = 0;
+  // Bit i is set while it has no connection to voter i, or that answers no request.
+  virtual std::uint8_t get_unreachable_voters() const = 0;
 };
 
 // The result has one thread, which runs the callbacks, and one connection to each voter. A request

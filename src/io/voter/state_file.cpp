@@ -40,6 +40,9 @@ Result<VoterStateFile::Content> VoterStateFile::load_state() const {
   if (std::error_code error; !exists(path_, error) && !error) {
     return Content{};
   }
+  if (std::error_code error; file_size(path_, error) > kMaxStateFileSize && !error) {
+    return Content{.is_damaged = true};
+  }
   const Result<std::string> bytes = posix::read_configuration_file(path_, kMaxStateFileSize);
   INTERLOCK_RETURN_IF_ERROR(bytes.get_status());
   const std::size_t prefix_size = std::min(bytes->size(), make_file_prefix({}).size());

@@ -21,6 +21,17 @@ constexpr std::size_t kMaxWaitingFrameCount = 64;
 
 }  // namespace
 
+std::optional<std::vector<VoterConfig>> load_current_voters(
+    const std::filesystem::path& config_file, std::string_view cluster_id) {
+  if (std::error_code error; !is_regular_file(config_file, error)) {  // A pipe could block.
+    return std::nullopt;
+  }
+  const Result<ClusterConfig> config = load_config(config_file);
+  return config.is_ok() && config->has_voters() && config->cluster_id == cluster_id
+             ? std::optional(config->voters)
+             : std::nullopt;
+}
+
 // Half the suspicion timeout: after an outage, every node reconnects before it looks stale.
 VoterLink::VoterLink(const ClusterConfig& config, std::uint32_t voter_id, transport::Poller& poller,
                      transport::TlsContext& tls, FrameHandler handle_frame)
@@ -132,11 +143,16 @@ void VoterLink::reload_address(MonotonicTime now) {
     return;
   }
   next_reload_time_ = now + kAddressReloadInterval;
-  if (std::error_code error; is_regular_file(config_file_, error)) {  // A pipe could block.
-    const Result<ClusterConfig> config = load_config(config_file_);
-    if (config.is_ok() && config->has_voters() && config->cluster_id == hello_.cluster_id) {
-      address_ = config->voters[hello_.voter_id].address;
-    }
+  if (const auto voters = load_current_voters(config_file_, hello_.cluster_id)) {
+    address_ = voters->at(hello_.voter_id).address;
+  }
+}
+
+void VoterLink::reconnect_if_moved(MonotonicTime now) {
+  const Address previous_address = address_;
+  reload_address(now);
+  if (address_ != previous_address) {
+    close_connection(now, {StatusCode::io_error, "its address has changed"});
   }
 }
 

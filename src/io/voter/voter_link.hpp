@@ -10,6 +10,10 @@
 
 namespace interlock::voter {
 
+// Returns the voters of `config_file` as it is now, or nothing if that is unusable.
+std::optional<std::vector<VoterConfig>> load_current_voters(
+    const std::filesystem::path& config_file, std::string_view cluster_id);
+
 // Connects by itself, and replaces a connection that has failed or is silent. While it has none, it
 // takes the voter's address from config.source_file again, so a voter can move without a restart
 // of its clients. Frames may be lost, and are never repeated. Not thread-safe.
@@ -27,9 +31,12 @@ class VoterLink final : private transport::ConnectionOwner {
   void write_frame(FrameType type, std::string_view body);
   // Sends the written frames, and runs the timers. Returns the time of the next call.
   MonotonicTime run_iteration(MonotonicTime now);
+  // Ends the connection if the file has another address. Reads that at most once a second.
+  void reconnect_if_moved(MonotonicTime now);
 
   // Whether each address of the voter's host has failed since the last connection.
   bool has_tried_all_addresses() const { return failed_attempt_count_ >= address_count_; }
+  bool is_connected() const { return is_connected_; }
   const Address& get_address() const { return address_; }
   // Why the latest connection ended, or ok if it has not. invalid_argument if the voter is of
   // another cluster or version, or has refused the key.

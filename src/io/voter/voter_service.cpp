@@ -81,9 +81,10 @@ class VoterService final : private transport::PollHandler {
         logger_(logger),
         state_file_(config, id),
         stamp_file_(config.voters[id].state_file, config.cluster_id),
-        voter_(id, state, generate_token(), stamp_file_.load_stamps()),
+        voter_(id, state, run_token_, stamp_file_.load_stamps()),
         links_(config, std::bind_front(&VoterService::receive_peer_frame, this), id),
-        listener_(std::move(listener), {.cluster_id = config.cluster_id, .voter_id = id},
+        listener_(std::move(listener),
+                  {.cluster_id = config.cluster_id, .voter_id = id, .run_token = run_token_},
                   links_.get_poller(), links_.get_tls(), logger,
                   std::bind_front(&VoterService::receive_client_frame, this)) {}
 
@@ -122,12 +123,27 @@ class VoterService final : private transport::PollHandler {
   void receive_peer_frame(std::uint32_t peer_id, const Frame& frame) {
     if (frame.type == FrameType::message) {
       voter_.receive_peer_reply(peer_id, arbiter::decode_reply(frame.body));
+    } else if (frame.type == FrameType::hello) {
+      VoterHello hello;
+      Decoder(frame.body).read(hello);
+      peer_run_tokens_[peer_id] = hello.run_token;
     }
+  }
+
+  // A replaced voter that returns must not supersede the process at the configured address, which
+  // would then need both peers to vote again.
+  bool is_from_replaced_voter(const arbiter::Request& request) {
+    const std::uint64_t token = peer_run_tokens_[request.voter_id];
+    return request.operation == arbiter::Operation::register_run && token != 0 &&
+           token != request.ballot.token && links_.get_link(request.voter_id).is_connected();
   }
 
   void receive_client_frame(VoterListener::ClientId client, const Frame& frame) {
     if (frame.type == FrameType::message) {
       const arbiter::Request request = arbiter::decode_request(frame.body);
+      if (is_from_replaced_voter(request)) {
+        return;
+      }
       if (request.operation == arbiter::Operation::confirm_state && !voter_.is_voting()) {
         logger_.warn("an operator has confirmed that this voter's state is current");
       }
@@ -210,6 +226,8 @@ class VoterService final : private transport::PollHandler {
   spdlog::logger& logger_;
   const VoterStateFile state_file_;
   StampFile stamp_file_;
+  const std::uint64_t run_token_ = generate_token();
+  std::array<std::uint64_t, kVoterCount> peer_run_tokens_{};  // Of each link's latest hello.
   arbiter::Voter voter_;
   LinkSet links_;
   VoterListener listener_;

@@ -105,9 +105,10 @@ Status found_voters(const ClusterConfig& config, arbiter::Record record,
                           status->revision)};
     }
   }
+  const std::uint32_t epoch = arbiter::find_reset_epoch(fences);
   return send_until_voting(config,
                            {.operation = arbiter::Operation::found,
-                            .ballot = {0, generate_token()},
+                            .ballot = {arbiter::get_founding_counter(epoch), generate_token()},
                             .record = std::move(record),
                             .fences = std::move(fences)},
                            kVoterCount, timeout);

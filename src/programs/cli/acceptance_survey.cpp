@@ -10,6 +10,7 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "disk/tcp_connector.hpp"
+#include "voter/stamp_table.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -136,6 +137,9 @@ Result<AcceptanceSurvey> survey_before_acceptance(const ClusterConfig& config,
     const disk::ImagePosition stored = load_stored_position(config, node.pid_file);
     const std::uint64_t sequence = std::max(report.disk_position.sequence, stored.sequence);
     survey.highest_sequence = std::max(survey.highest_sequence, sequence);
+    const arbiter::Stamps stamps = voter::StampFile(node.pid_file, config.cluster_id).load_stamps();
+    survey.highest_epoch = std::max(
+        {survey.highest_epoch, report.record.epoch, arbiter::find_highest_position(stamps).epoch});
     survey.highest_run_id =
         std::max({survey.highest_run_id, report.disk_position.run_id, stored.run_id});
     if (report.image_wait && report.image_wait->record_revision > report.record_revision) {

@@ -23,6 +23,9 @@ struct AcceptanceSurvey {
   // Those that the node's process has read. Any other comes from a state file, maybe a drill's.
   std::vector<std::uint64_t> used_image_ids;
   std::map<NodeId, std::uint64_t> stored_image_ids;  // Of this host's state files of nodes.
+  // Of the running nodes' records, and of this host's stamp files. With voters, no sequence bounds
+  // it.
+  std::uint32_t highest_epoch = 0;
 };
 
 // Returns one encoded NodeReport, or an error, for each of `nodes`.

@@ -166,6 +166,13 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   MembershipRecord newest = select_newest_record(config, survey, previous.metadata, metadata);
   const NodeMask unrecorded_nodes =
       find_unrecorded_nodes(config, survey, is_current_image(survey, previous.metadata, metadata));
+  const bool has_record_of_voters =
+      survey.newest_record.revision != 0 && survey.record_image_id == 0;
+  if (!highest_token && previous.metadata.is_migrated && !has_record_of_voters) {
+    return {StatusCode::invalid_argument,
+            "cannot tell which fencing tokens were issued since the migration, because no node "
+            "that uses the voters has answered. Start one, or add `--highest-token TOKEN`"};
+  }
   if (!highest_token) {
     INTERLOCK_RETURN_IF_ERROR(verify_token_coverage(config, survey, [&](std::uint64_t image_id) {
       return is_own_image(survey, previous.metadata, metadata, image_id);
@@ -174,8 +181,9 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   if (!previous.is_replaced_in_place) {
     INTERLOCK_RETURN_IF_ERROR(verify_unlisted_members(config, newest, highest_token.has_value()));
   }
-  const std::uint64_t used_epoch = std::max<std::uint64_t>(
-      record.epoch, highest_token.value_or(0) >> FencingClock::kCounterBitCount);
+  const std::uint64_t used_epoch =
+      std::max<std::uint64_t>(std::max(record.epoch, survey.highest_epoch),
+                              highest_token.value_or(0) >> FencingClock::kCounterBitCount);
   const std::uint64_t sequence =
       std::max({metadata.sequence, previous.metadata.sequence, survey.highest_sequence,
                 used_epoch / disk::kMaxEpochsPerUpdate}) +

@@ -72,6 +72,18 @@ int check_voter_stop(const QuiesceOptions& options, admin::ClusterClient& client
       break;
     }
   }
+  // The members find a voter's new address within this time.
+  const MonotonicTime link_deadline =
+      std::min(options.get_deadline(), std::chrono::steady_clock::now() + std::chrono::seconds(4));
+  while (admin::list_voter_stop_risks({.voters = survey.voters}, *options.voter_id).empty()) {
+    client.survey_nodes();
+    survey.nodes = client.get_survey().nodes;
+    if (admin::list_voter_stop_risks(survey, *options.voter_id).empty() ||
+        std::chrono::steady_clock::now() >= link_deadline) {
+      break;
+    }
+    std::this_thread::sleep_for(kQuiescePollInterval);
+  }
   const Status status = refuse_risks(admin::list_voter_stop_risks(survey, *options.voter_id));
   if (status.is_ok()) {
     print_report(options, {{"voter", *options.voter_id}, {"is_safe_to_stop", true}},

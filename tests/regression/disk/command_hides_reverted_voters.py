@@ -1,4 +1,4 @@
-# case: DISK-104 @race
+# case: DISK-104
 """An operator's command raises reverted voters past the stamps, and a lost member is not fenced.
 
 The voters' files are saved before node 1 joins. Node 1 holds EX and is cut off, and node 0 and the

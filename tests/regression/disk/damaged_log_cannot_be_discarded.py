@@ -1,4 +1,4 @@
-# case: DISK-117 @race
+# case: DISK-117
 """A3: with `local` and `san`, no command discards a damaged lock log.
 
 One byte of a batch changes while the nodes are stopped. The node stops with `the lock log is

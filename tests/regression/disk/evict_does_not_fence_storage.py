@@ -1,4 +1,4 @@
-# case: DISK-111 @race
+# case: DISK-111
 """D5: with voters, `interlock evict` reports a fence, but the storage takes the node's writes.
 
 Node 1 is embedded, holds a lock, and is cut off from the voters. It is the only member, since node

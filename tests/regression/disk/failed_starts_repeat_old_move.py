@@ -26,7 +26,11 @@ def restart_after_failed_starts():
         wait_for_eviction(cluster, 2)
         assert access_seat(cluster, 0, "sold") == "sold"
         stop_disk(cluster)
-        with socket.create_server(("127.0.0.1", cluster.disk_port)):
+        # It refuses connections. After a silent one, the members must await node 2 in any case.
+        with socket.socket() as port_holder:
+            port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            port_holder.bind(("127.0.0.1", cluster.disk_port))
+            port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
             for _ in range(70):
                 cluster.start_disk()
                 assert cluster.disk.wait(20) != 0

@@ -1,4 +1,4 @@
-# case: DISK-103 @race
+# case: DISK-103
 """V6: on reverted voters, a node that was evicted and fenced gets a lease and its locks back.
 
 The voters' files are copied. Node 1 holds the seat in EX, and is cut off. Node 0 evicts it,

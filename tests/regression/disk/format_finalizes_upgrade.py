@@ -1,4 +1,4 @@
-# case: DISK-109 @race
+# case: DISK-109
 """`accept-image --format` finalizes a running upgrade, so the node of 0.4.0 exits.
 
 Nodes 0 and 1 run this release, and node 2 the previous one. The image is lost, and the operator

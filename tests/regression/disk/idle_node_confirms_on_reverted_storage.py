@@ -1,4 +1,4 @@
-# case: DISK-102 @race
+# case: DISK-102
 """V7, V8: a node that was idle since a snapshot confirms writes on the reverted storage.
 
 A snapshot of the storage is taken while both nodes run. Node 0 sells the seat with a durable write.

@@ -1,4 +1,4 @@
-# case: DISK-106 @race
+# case: DISK-106
 """After a silent outage, a member accepts a reverted image that lacks a rejoined node's write.
 
 Node 1 is evicted, so node 0 is the only member. The disk's host is saved, and node 0 is cut off.

@@ -1,5 +1,5 @@
-# case: DISK-100 @race
-# case: DISK-100 --stopped @race
+# case: DISK-100
+# case: DISK-100 --stopped
 """`interlock reset-voters` deletes every lockspace, and with them their prepared locks.
 
 Trigger: a transaction prepares an EX lock in the lockspace `sales`. The state files of the voters

@@ -1,4 +1,4 @@
-# case: DISK-100 @race
+# case: DISK-100
 """`reset-voters` deletes every lockspace, and with it the exclusion by its prepared locks.
 
 A transaction is prepared with seat/1 in EX in the lockspace `sales`, and the lockspace `default`

@@ -1,4 +1,4 @@
-# case: DISK-109 @race
+# case: DISK-109
 """`reset-voters` in the middle of a rolling upgrade finalizes it, and locks the old nodes out.
 
 A cluster of the previous release has upgraded its voters and node 0. Node 1 still runs the

@@ -1,4 +1,4 @@
-# case: DISK-108 @race
+# case: DISK-108
 """`reset-voters` returns a finalized cluster to protocol version 7, and then every node aborts.
 
 A cluster starts with `initial_protocol_version = 7`, and is finalized. A transaction is prepared

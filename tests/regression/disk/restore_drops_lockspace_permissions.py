@@ -1,5 +1,5 @@
-# case: DISK-101 @race
-# case: DISK-101 --format @race
+# case: DISK-101
+# case: DISK-101 --format
 """Restoring a backup from before `upgrade finalize` deletes lockspaces and their permissions.
 
 Trigger: the operator takes a backup before finalizing an upgrade, finalizes it, creates the

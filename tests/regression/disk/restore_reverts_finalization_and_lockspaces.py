@@ -1,4 +1,4 @@
-# case: DISK-101 @race
+# case: DISK-101
 """`restore` of a backup from before `upgrade finalize` deletes every lockspace and permission.
 
 The backup is taken at protocol version 7. The operator then finalizes the upgrade, creates the

@@ -1,4 +1,4 @@
-# case: DISK-113 @race
+# case: DISK-113
 """A replaced voter that returns while one other voter is down stops all locking.
 
 Voter 2 is replaced as in "Replace a voter", and all three vote again. Voter 0 crashes, which the

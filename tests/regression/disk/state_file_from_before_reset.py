@@ -1,4 +1,4 @@
-# case: DISK-110 @race
+# case: DISK-110
 """V1, V2: one state file from before `reset-voters` reverts all voters, and ends every node.
 
 The operator has followed "Recover from the loss of two state files", and the cluster is healthy

@@ -1,4 +1,4 @@
-# case: DISK-114 @race
+# case: DISK-114
 """V2: `status` is healthy while nodes cannot reach a voter, so the restart runbook evicts them.
 
 Voter 2 is cut off from node 1 only, as by a missing firewall rule. The operator follows "Restart or

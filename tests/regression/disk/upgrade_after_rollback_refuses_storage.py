@@ -1,4 +1,4 @@
-# case: DISK-121 @race
+# case: DISK-121
 """After a rollback and a reset by the previous release, a second upgrade refuses the storage.
 
 The cluster is upgraded without a finalization, and rolled back. Under the previous release, the

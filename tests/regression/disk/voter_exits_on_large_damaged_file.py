@@ -1,4 +1,4 @@
-# case: DISK-122 @race
+# case: DISK-122
 """A voter whose damaged state file exceeds 1 MiB exits with 2, so its unit does not restart it.
 
 Expected: "A damaged file counts as missing", so the voter catches up and votes.

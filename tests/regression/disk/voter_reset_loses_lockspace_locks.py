@@ -1,4 +1,4 @@
-# case: DISK-100 @race
+# case: DISK-100
 """`reset-voters` must keep the prepared locks of a named lockspace.
 
 Trigger: a transaction with seat/1 in EX is prepared in the lockspace `sales`. The voters lose

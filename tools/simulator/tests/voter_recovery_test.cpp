@@ -62,5 +62,39 @@ TEST(VoterRecoveryTest, StampWaitsOnlyForItsOwnStore) {
   EXPECT_EQ(output.replies[0].second.stamps, stamps);
 }
 
+TEST(VoterRecoveryTest, StampsFromBeforeResetAreDiscarded) {
+  VoterState state = make_state({});
+  const Stamps stamps{{make_member_id(0, 100), 1}, {make_member_id(1, 101), 1}};
+  const auto read_stamps = [&] {
+    Voter voter(0, state, kRun.token, stamps);
+    voter.receive_request({}, 1, {.operation = Operation::register_run, .voter_id = 1});
+    return voter.take_output().replies.at(0).second.stamps;
+  };
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    state.fences.push_back(make_member_id(node, 100 + node));
+  }
+  EXPECT_EQ(read_stamps(), stamps);  // Each node has departed.
+  state.fences[5] = make_member_id(5, 100);
+  EXPECT_EQ(read_stamps(), Stamps{stamps[1]});
+}
+
+TEST(VoterRecoveryTest, RestartOfTwoVotersEndsPendingOperations) {
+  QuorumClient client(std::chrono::seconds(1), 1);
+  const auto read_record = [&client](const std::vector<Ballot>& runs) {
+    client.submit_request({}, {.operation = ControlOperation::read_record});
+    const Reply reply{.id = client.take_output().requests.at(0).id, .state = {runs}};
+    client.receive_reply({}, 0, reply);
+    client.receive_reply({}, 1, reply);
+    return client.take_output().replies.at(0).outcome;
+  };
+  constexpr Ballot kOtherRun{1, 8};
+  EXPECT_EQ(read_record({kRun, kRun, kRun}), ControlOutcome::ok);
+  EXPECT_EQ(read_record({kOtherRun, kRun, kRun}), ControlOutcome::ok);
+  EXPECT_EQ(client.get_restart_count(), 0);
+  EXPECT_EQ(read_record({kRun, kOtherRun, kRun}), ControlOutcome::unavailable);
+  EXPECT_EQ(read_record({kRun, kOtherRun, kRun}), ControlOutcome::ok);
+  EXPECT_EQ(client.get_restart_count(), 1);
+}
+
 }  // namespace
 }  // namespace interlock::arbiter

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "admin/client/voter_diagnosis.hpp"
 #include "admin/node_exchange.hpp"
 
 namespace interlock::admin {
@@ -49,6 +50,20 @@ void ClusterClient::survey_cluster_and_voters() {
   });
   survey_cluster();
   survey_.voters = voters.get();
+  // The members reach a voter a moment after its start.
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kReconnectionTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    NodeMask nodes = 0;
+    for (std::size_t id = 0; id < survey_.voters.size(); ++id) {
+      const Result<voter::VoterStatus>& status = survey_.voters[id].status;
+      nodes |= status.is_ok() && status->is_voting ? find_disconnected_members(survey_, id) : 0;
+    }
+    if (nodes == 0) {
+      break;
+    }
+    std::this_thread::sleep_for(kReconnectionPollInterval);
+    query_status(nodes);
+  }
 }
 
 void ClusterClient::wait_for_disk_reconnections() {

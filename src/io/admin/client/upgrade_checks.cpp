@@ -99,6 +99,9 @@ std::vector<std::string> list_voter_stop_risks(const Survey& survey, std::size_t
     const std::string_view state = get_voter_state_name(survey.voters[id]);
     if (id != voter_id && state != "voting") {
       risks.push_back(fmt::format("voter {} has the state {}", id, state));
+    } else if (const NodeMask nodes = find_disconnected_members(survey, id);
+               id != voter_id && nodes != 0) {
+      risks.push_back(fmt::format("{} cannot reach voter {}", format_nodes(nodes), id));
     }
   }
   return risks;

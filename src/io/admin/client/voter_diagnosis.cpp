@@ -67,7 +67,31 @@ void check_voter_links(const std::vector<voter::SurveyedVoter>& voters, Diagnosi
   }
 }
 
+void check_member_links(const Survey& survey, Diagnosis& diagnosis) {
+  for (std::size_t id = 0; id < survey.voters.size(); ++id) {
+    const NodeMask nodes = find_disconnected_members(survey, id);
+    if (nodes != 0 && has_voter_state(survey.voters[id], "voting")) {
+      diagnosis.problems.push_back(
+          {"redundancy_lost", nodes,
+           fmt::format("{} cannot reach voter {} at {}, and would get no lease if another voter "
+                       "stopped. Check the network, and the voter's address in each node's file",
+                       format_nodes(nodes), id, format_address(survey.voters[id].address))});
+    }
+  }
+}
+
 }  // namespace
+
+NodeMask find_disconnected_members(const Survey& survey, std::size_t voter_id) {
+  NodeMask nodes = 0;
+  for (const auto& [id, node] : survey.nodes) {
+    if (node.report && node.report->is_member() &&
+        (node.report->unreachable_voters.value >> voter_id & 1) != 0) {
+      nodes |= get_node_bit(id);
+    }
+  }
+  return nodes;
+}
 
 const char* get_voter_state_name(const voter::SurveyedVoter& voter) {
   if (!voter.status.is_ok()) {
@@ -85,6 +109,7 @@ const char* get_voter_state_name(const voter::SurveyedVoter& voter) {
 void diagnose_voters(const Survey& survey, Diagnosis& diagnosis) {
   check_voter_count(survey.voters, diagnosis);
   check_voter_links(survey.voters, diagnosis);
+  check_member_links(survey, diagnosis);
 }
 
 }  // namespace interlock::admin
