@@ -4,7 +4,7 @@
 A cluster is migrated to Ceph, where the runbook "Recover from the loss of two state files" runs
 once. The operator then returns to the image file with `accept-image`, as docs/reference/ceph.md
 permits. Every node runs and answers the command, so it asks for no `--highest-token`.
-Expected: the command fails, the nodes refuse the image, or the next token exceeds every earlier one.
+Expected: the command fails, the nodes refuse the image, or the next token exceeds all earlier ones.
 
 --control: the voters are not reset.
 """
