@@ -30,6 +30,19 @@ voters, and the command opens the storage only without one.
 The first design read only the slots that had changed. A copy from between a node's write and its read then passed, as did a reversion between
 its read and its next write. So each stamp reads the range of all other slots after its write, beside the voters' `fdatasync`.
 
+Durable writes of 4 KiB through the socket, with 3 nodes, one client on each writing node, and 3 s for each run. The releases alternated, on 4 CPUs of a
+busy host. 0.5.0 had `-O3`, and the fix `-O1`. Ceph ran on the same CPUs. Each cell has p50 / p99 in ms, of three runs.
+
+| Back end, writers | 0.5.0 | With the fix |
+|---|---|---|
+| `local`, 1 | 3.7 / 11.0, 1.6 / 7.6, 2.7 / 25.0 | 1.7 / 8.8, 1.4 / 7.1, 1.2 / 7.5 |
+| `local`, 3 | 1.5 / 5.3, 1.4 / 7.2, 1.8 / 6.1 | 1.5 / 5.7, 1.6 / 5.2, 1.3 / 3.7 |
+| `rbd`, 1 | 20.0 / 33.5, 21.1 / 34.5, 20.5 / 32.5 | 19.7 / 36.2, 21.3 / 36.8, 22.8 / 32.4 |
+| `rbd`, 3 | 17.1 / 39.0, 22.9 / 39.8, 17.8 / 38.6 | 28.3 / 54.9, 27.0 / 55.6, 24.4 / 54.2 |
+
+On `local`, and with one writer, the cost is below the noise. With three writers on Ceph, the median p50 rises from 17.8 to 27.0 ms, and p99 from 39 to 55 ms.
+The likely cause is that all slots are in one object, whose reads wait for the other nodes' writes.
+
 ## A silent outage of the disk service
 
 A member now awaits every configured node. The alternative was that a node which rejoins may not continue without the members that never saw
