@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "dispatch/client_state.hpp"
+
 namespace interlock::detail {
 namespace {
 
@@ -30,12 +32,40 @@ void Port::push_completion(const Completion& completion) {
     }
   } else if (completion.event.type != EventType::blocking || overflow_.size() < kMaxNoticeBacklog) {
     overflow_.push_back(completion);
+  } else {
+    merge_notice(completion.event);
+  }
+}
+
+// An earlier lock with the same handle index has ended, and needs no notice.
+[[gnu::noinline]] void Port::merge_notice(const Event& notice) {
+  MergedNotices& notices = merged_notices_[get_handle_index(static_cast<Handle>(notice.lock))];
+  const ModeMask earlier_modes = notices.lock == notice.lock ? notices.blocked_modes : 0;
+  notices = {notice.lock, notice.context,
+             static_cast<ModeMask>(earlier_modes | get_mode_bit(notice.mode))};
+}
+
+void Port::append_merged_notices() {
+  const MergedNotices notices = merged_notices_.extract(merged_notices_.begin()).mapped();
+  if (owner.find_binding(static_cast<Handle>(notices.lock), BindingType::lock) != nullptr) {
+    visit_modes(notices.blocked_modes, [&](Mode mode) {
+      overflow_.push_back({{.type = EventType::blocking,
+                            .mode = mode,
+                            .lock = notices.lock,
+                            .context = notices.context}});
+    });
   }
 }
 
 [[gnu::noinline]] void Port::refill_ring() {
-  for (; !overflow_.empty() && has_space(); overflow_.pop_front()) {
+  while (!overflow_.empty() && has_space()) {
     entries_[write_position_++ % entries_.size()] = overflow_.front();
+    overflow_.pop_front();
+    // One for each completion, and all that it takes for `overflow_` to end last.
+    for (bool is_due = overflow_.size() < kMaxNoticeBacklog; is_due && !merged_notices_.empty();
+         is_due = overflow_.empty()) {
+      append_merged_notices();
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/wake_queue.hpp"
+#include "lock/mode.hpp"
 #include "posix/file_descriptor.hpp"
 #include "protocol/encoded_list.hpp"
 #include "session/completion_ring.hpp"
@@ -61,16 +62,27 @@ class Port {
   bool needs_wake = false;
 
  private:
-  // A queue that nobody polls keeps receiving notices for its locks. Those beyond this are dropped.
+  // A queue that nobody polls keeps receiving notices for its locks. Beyond this backlog they are
+  // merged by lock, so that the owner's number of handles bounds them.
   static constexpr std::size_t kMaxNoticeBacklog = 4 * kMaxQueueBacklog;
 
+  struct MergedNotices {
+    LockId lock = LockId::none;
+    void* context = nullptr;
+    ModeMask blocked_modes = 0;
+  };
+
   bool has_space();
+  void merge_notice(const Event& notice);
+  // Appends those of one lock to `overflow_`, unless the lock has ended.
+  void append_merged_notices();
 
   CompletionRingHeader& header_;
   const std::span<Completion> entries_;
   std::uint64_t write_position_ = 0;
   std::uint64_t read_position_ = 0;  // At most the ring's.
   std::deque<Completion> overflow_;
+  std::map<std::uint32_t, MergedNotices> merged_notices_;  // By handle index.
   std::map<std::uint64_t, QueryResult> query_results_;
 };
 

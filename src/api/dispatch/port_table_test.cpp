@@ -76,6 +76,38 @@ TEST_F(PortTableTest, ReusedRingGetsNoEventOfEarlierPort) {
   EXPECT_TRUE(take_all_events(next_port, get_ring(1)).empty());
 }
 
+TEST_F(PortTableTest, MergesNoticesBeyondBacklogLimit) {
+  const auto bind_lock = [this] {
+    const Handle handle = make_handle(1, client_.bindings.allocate());
+    client_.bind_lock(handle, 0, Mode::CW, 0);
+    return LockId{handle};
+  };
+  const auto push_notice = [this](LockId lock, Mode mode) {
+    ports_.push_event({.queue = port_.id},
+                      {.type = EventType::blocking, .mode = mode, .lock = lock});
+  };
+  const LockId ended_lock = bind_lock();
+  const LockId held_lock = bind_lock();
+  for (std::size_t count = 0; count < 5 * kMaxQueueBacklog; ++count) {
+    push_notice(ended_lock, Mode::EX);
+  }
+  for (const Mode mode : {Mode::PR, Mode::EX, Mode::PR}) {
+    push_notice(held_lock, mode);
+  }
+  client_.bindings.free(get_handle_index(static_cast<Handle>(ended_lock)));
+  ports_.publish_completions();
+  EXPECT_EQ(get_ring(1).header.overflow_count, 4 * kMaxQueueBacklog);
+
+  std::vector<Mode> modes;
+  for (; get_ring(1).get_size() != 0; ports_.publish_completions()) {
+    if (const Event event = get_ring(1).take_completion().event; event.lock == held_lock) {
+      modes.push_back(event.mode);
+    }
+    ports_.refill_ring(port_);
+  }
+  EXPECT_THAT(modes, testing::ElementsAre(Mode::PR, Mode::EX));
+}
+
 TEST_F(PortTableTest, RetainsRecoveryRequestUntilPolled) {
   MembershipFeed feed(ports_);
   feed.push_event({.type = EventType::recovery_requested});
