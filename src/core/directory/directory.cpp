@@ -174,15 +174,6 @@ void Directory::visit_orphaned_shards(const std::function<void(ShardId, Coverage
   }
 }
 
-void Directory::visit_orphaned_entries(
-    const std::function<void(const HashedName&, Coverage)>& visit) const {
-  entries_.get_records().visit_all([&](PoolIndex index) {
-    if (const Entry& entry = entries_[index]; !context_.is_serving(entry.master_id)) {
-      visit(HashedName(entry.name.get_view()), get_coverage(entry));
-    }
-  });
-}
-
 ScanCursor Directory::scan_orphaned_entries(
     std::uint32_t cursor, const std::function<void(const HashedName&)>& visit) const {
   return run_sparse_scan(entries_.get_records(), cursor, context_.slice_size, [&](PoolIndex index) {

@@ -81,12 +81,10 @@ class Directory {
   // Frees the names of each orphaned shard for which is_restored(coverage) holds.
   void resume_lookups(const std::function<bool(Coverage)>& is_restored);
 
-  // Call visit(shard, coverage) for each shard that is not restored, and
-  // visit(name, coverage) for each entry of a former master.
+  // Calls visit(shard, coverage) for each shard that is not restored.
   void visit_orphaned_shards(const std::function<void(ShardId, Coverage)>& visit) const;
-  void visit_orphaned_entries(const std::function<void(const HashedName&, Coverage)>& visit) const;
-
-  // Runs one slice of a scan from `cursor` over the same entries, and returns the next cursor.
+  // Runs one slice of a scan from `cursor` over the entries of former masters, and returns the next
+  // cursor.
   ScanCursor scan_orphaned_entries(std::uint32_t cursor,
                                    const std::function<void(const HashedName&)>& visit) const;
 

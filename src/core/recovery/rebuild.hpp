@@ -33,7 +33,9 @@ class Rebuild {
 
   // Takes every step whose condition now holds. Call it after each batch of input.
   void update_phase();
-  bool has_urgent_work() const { return cursor_ || roles_.serving.has_urgent_work(); }
+  bool has_urgent_work() const {
+    return cursor_ || restorer_.has_demanded_locks() || roles_.serving.has_urgent_work();
+  }
   void run_urgent_slice();
   bool has_background_work() const {
     return can_restore_locks() || roles_.serving.has_background_work();

@@ -34,7 +34,7 @@ void RetainedLockReplicator::begin_stage(Stage stage, MemberBarrier& barrier) {
   is_confirmed_ = false;
   record_set_index_ = record_cursor_ = 0;
   barrier_ = &barrier;
-  lock_cursor_ = resource_cursor_ = 0;
+  entry_cursor_ = lock_cursor_ = resource_cursor_ = 0;
   last_handle_ = 0;
   frozen_shards_.clear();
   directory_.visit_orphaned_shards([this](ShardId shard, Coverage coverage) {
@@ -50,6 +50,12 @@ void RetainedLockReplicator::run_slice() {
   }
   if (stage_ == Stage::bounds && record_set_index_ < takeover_.get_record_sets().size()) {
     send_inherited_records();
+    return;
+  }
+  // The entries precede the resources, since a request replaces an entry with a resource.
+  if (entry_cursor_) {
+    entry_cursor_ = directory_.scan_orphaned_entries(
+        *entry_cursor_, [this](const HashedName& name) { send_orphaned_name(name); });
     return;
   }
   if (lock_cursor_) {
@@ -120,16 +126,17 @@ void RetainedLockReplicator::send_frozen_name(const HashedName& name) {
   }
 }
 
+void RetainedLockReplicator::send_orphaned_name(const HashedName& name) {
+  if (!directory_.is_local(name)) {
+    return;
+  }
+  if (const DirectoryAnswer answer = directory_.look_up(name);
+      answer.kind == DirectoryAnswer::Kind::orphaned && !is_covered(answer.coverage)) {
+    send_frozen_name(name);
+  }
+}
+
 void RetainedLockReplicator::finish_replication() {
-  directory_.visit_orphaned_entries([this](const HashedName& name, Coverage /*coverage*/) {
-    if (!directory_.is_local(name)) {
-      return;
-    }
-    if (const DirectoryAnswer answer = directory_.look_up(name);
-        answer.kind == DirectoryAnswer::Kind::orphaned && !is_covered(answer.coverage)) {
-      send_frozen_name(name);
-    }
-  });
   send_completion(/*is_unconfirmed=*/true);
   // A witness ignores records that a demotion of this node overtakes.
   barrier_->start_barrier([this, epoch = context_.view.epoch, stage = stage_] {

@@ -47,6 +47,7 @@ class RetainedLockReplicator {
   bool send_lock(PoolIndex lock);
   bool send_resource(PoolIndex resource);
   void send_frozen_name(const HashedName& name);
+  void send_orphaned_name(const HashedName& name);
   void finish_replication();
   void send_completion(bool is_unconfirmed);
 
@@ -60,6 +61,7 @@ class RetainedLockReplicator {
   bool is_confirmed_ = false;
   std::size_t record_set_index_ = 0;
   std::uint32_t record_cursor_ = 0;
+  ScanCursor entry_cursor_;
   ScanCursor lock_cursor_;
   ScanCursor resource_cursor_;
   std::vector<ShardId> frozen_shards_;  // In ascending order.

@@ -98,6 +98,8 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
   request.is_queued_event_pending |= request.sequence == 0;
   if (!message.is_provisional || are_departures_expired_) {
     completer_.report_queued(lock);
+  } else if (request.is_queued_event_pending) {
+    provisional_locks_.push_back(message.lock);
   }
   request.sequence = message.sequence;
   request.first_waiter_sequence = message.first_waiter_sequence;
@@ -132,9 +134,17 @@ void AnswerHandler::handle_direct_grant(MemberId /*sender*/, const DirectGrantMe
 
 void AnswerHandler::handle_expired_departures() {
   if (!std::exchange(are_departures_expired_, true)) {
-    table_.get_wait_index().get_waits().visit_all(table_.get_requests(), [this](PoolIndex request) {
-      completer_.report_queued(table_.get_requests()[request].lock);
-    });
+    report_due_queued_events();
+  }
+}
+
+void AnswerHandler::report_due_queued_events() {
+  for (std::uint32_t count = 0; count < context_.slice_size && has_due_queued_events(); ++count) {
+    const LockIndex lock = table_.find_record(provisional_locks_.front());
+    provisional_locks_.pop_front();
+    if (lock != 0 && table_.has_request(lock, RequestState::queued)) {
+      completer_.report_queued(lock);
+    }
   }
 }
 

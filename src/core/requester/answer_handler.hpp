@@ -1,6 +1,7 @@
 // Applies the answers, notices and recalls of masters.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -46,7 +47,7 @@ class AnswerHandler {
   // Masters have recorded every lock above NL, so no further value can be restored.
   void finish_restoration();
   // The same for single names: ends the waits for a value on which is_restored(name). That
-  // call visits each lock on the name, so it is made once per name.
+  // call is made once per name.
   void end_value_waits(auto&& is_restored) {
     for (auto waiter = value_waiters_.begin(); waiter != value_waiters_.end();) {
       const auto name_end = value_waiters_.upper_bound(waiter->first);
@@ -61,6 +62,11 @@ class AnswerHandler {
   // An evicted node can grant a later request until its lease expires. So a provisional position
   // counts for deadlock detection at once, but its `queued` event waits for this call.
   void handle_expired_departures();
+  bool has_due_queued_events() const {
+    return are_departures_expired_ && !provisional_locks_.empty();
+  }
+  // Runs one slice.
+  void report_due_queued_events();
   // The latest queue position that any master has reported to this node.
   std::uint64_t get_highest_sequence() const { return highest_sequence_; }
 
@@ -83,6 +89,8 @@ class AnswerHandler {
   RequestCompleter& completer_;
   PerLockspace<Admission>& admissions_;
   bool are_departures_expired_ = false;  // Of the current view.
+  // Contains each lock whose request is_queued_event_pending, and possibly others.
+  std::deque<LockId> provisional_locks_;
   std::uint64_t highest_sequence_ = 0;
   bool is_restoring_ = false;
   // By name. Contains each lock whose request awaits_restored_value, and possibly others.

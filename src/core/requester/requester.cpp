@@ -132,7 +132,7 @@ Status Requester::prefetch_release(LockId id) {
 MonotonicTime Requester::get_next_deadline() const {
   if (transactions_.has_background_work() || notifier_.has_pending_notices() ||
       completer_.can_deliver_grants() || unsent_requests_.has_changed_names() ||
-      has_due_sequence()) {
+      sequences_.has_due_request() || answer_handler_.has_due_queued_events()) {
     return context_.now;
   }
   MonotonicTime deadline =
@@ -148,6 +148,8 @@ MonotonicTime Requester::get_next_deadline() const {
 
 void Requester::run_timers() {
   constexpr std::uint32_t kMaxTimeoutCount = 1024;  // Per call, so that other work is not stalled.
+  advanced_request_count_ = 0;
+  answer_handler_.report_due_queued_events();
   link_.get_release_delay().send_aged_messages();
   completer_.deliver_grants();
   notifier_.deliver_pending_notices();
@@ -199,9 +201,11 @@ void Requester::begin_rebuild() {
 
 void Requester::stop_requests() {
   context_.outbox.stop_holding(context_.view.nodes);
-  table_.get_requests().visit_all([this](PoolIndex request) {
-    completer_.report_failure(table_.get_requests()[request].lock, StatusCode::fenced);
-  });
+  if (!are_clients_stopped_) {
+    table_.get_requests().visit_all([this](PoolIndex request) {
+      completer_.report_failure(table_.get_requests()[request].lock, StatusCode::fenced);
+    });
+  }
   acknowledgements_.fail_older(kNever, StatusCode::fenced);
 }
 

@@ -52,9 +52,12 @@ class Requester {
   Mode add_upgrade(LockId id, Mode mode);
   void record_delegated_grants(std::string_view name, Mode mode, std::uint32_t count);
 
-  // Follows each input and operation. Dispatches one slice of the due requests of sequences.
+  // Follows each input and operation. Dispatches the due requests of sequences. All calls between
+  // two calls of run_timers() share one slice.
   void advance_sequences();
-  bool has_due_sequence() const { return sequences_.has_due_request(); }
+  bool can_advance_sequences() const {
+    return sequences_.has_due_request() && advanced_request_count_ < context_.slice_size;
+  }
 
   MonotonicTime get_next_deadline() const;
   // Also runs one slice of each kind of background work, apart from the restoration.
@@ -62,6 +65,8 @@ class Requester {
   void begin_rebuild();
   // Fails every request and acknowledgement as fenced. Nothing may be called afterwards.
   void stop_requests();
+  // No client receives events any more, so stop_requests() need not visit the requests.
+  void record_client_stop() { are_clients_stopped_ = true; }
   // Whether a lock must outlast this node: a write lock, or a persistent one.
   bool holds_write_lock() const;
   // Whether a client holds CW, PW or EX. Nobody writes under an orphan.
@@ -153,6 +158,8 @@ class Requester {
   TransactionOperations transactions_{context_,          quotas_,    table_,
                                       acknowledgements_, completer_, link_.get_release_window()};
   UpgradePredictor upgrade_predictor_;
+  std::uint32_t advanced_request_count_ = 0;  // Since the last run_timers().
+  bool are_clients_stopped_ = false;
 };
 
 }  // namespace interlock

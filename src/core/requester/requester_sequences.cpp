@@ -42,9 +42,7 @@ bool Requester::try_reserve_lock(PoolIndex lock) {
 }
 
 [[gnu::noinline]] void Requester::advance_sequences() {
-  constexpr std::uint32_t kMaxAdvancedCount = 1024;  // Per call, so that other work is not stalled.
-  for (std::uint32_t count = 0; count < kMaxAdvancedCount && sequences_.has_due_request();
-       ++count) {
+  for (; can_advance_sequences(); ++advanced_request_count_) {
     const auto [id, is_predecessor_granted] = sequences_.take_due_request();
     const LockIndex lock = table_.find_record(id);
     if (lock == 0 || table_[lock].request == 0 || completer_.finish_cancellation(lock)) {
