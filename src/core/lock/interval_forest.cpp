@@ -60,11 +60,46 @@ IntervalForest::Slot IntervalForest::make_leaf_slot(Tree tree, PoolIndex record,
 // The cache misses of one node overlap.
 const IntervalForest::Node& IntervalForest::load_node(PoolIndex index) const {
   constexpr std::size_t kLineSize = 64;
+  ++visited_node_count_;
   const Node& node = nodes_[index];
   for (std::size_t offset = 0; offset < sizeof(Node); offset += kLineSize) {
     prefetch_cache_line(reinterpret_cast<const char*>(&node) + offset);
   }
   return node;
+}
+
+std::uint64_t IntervalForest::find_lowest_rank(Tree tree, RangeView range) const {
+  Query query = make_query(tree, range, UINT64_MAX);
+  if (tree != 0) {
+    lower_rank_limit(tree, query);
+  }
+  return query.rank_limit;
+}
+
+// The slot with the lowest rank goes first, which usually rules out the others.
+void IntervalForest::lower_rank_limit(PoolIndex index, Query& query) const {
+  const Node& node = load_node(index);
+  std::array<const Slot*, kMaxSlotCount> slots{};
+  std::size_t slot_count = 0;
+  for (const Slot& slot : node.get_slots().first(count_slots_before_end(node, query))) {
+    if (slot.rank < query.rank_limit && ends_after_beginning(slot, query)) {
+      slots[slot_count++] = &slot;
+    }
+  }
+  while (slot_count != 0) {
+    const auto lowest =
+        std::ranges::min_element(slots.begin(), slots.begin() + slot_count, {}, &Slot::rank);
+    const Slot& slot = *std::exchange(*lowest, slots[slot_count - 1]);
+    --slot_count;
+    if (slot.rank >= query.rank_limit) {
+      return;
+    }
+    if (slot.child != 0) {
+      lower_rank_limit(slot.child, query);
+    } else {
+      query.rank_limit = slot.rank;
+    }
+  }
 }
 
 std::size_t IntervalForest::count_slots_before_end(const Node& node, const Query& query) const {
@@ -222,6 +257,25 @@ void IntervalForest::erase_record(Tree& tree, PoolIndex record) {
     }
     nodes_.free(std::exchange(tree, child));
   }
+}
+
+void IntervalForest::erase_tree(Tree& tree) {
+  if (tree == 0) {
+    return;
+  }
+  if (nodes_[tree].stem != 0) {
+    stems_.free(nodes_[tree].stem);
+  }
+  free_subtree(std::exchange(tree, 0));
+}
+
+void IntervalForest::free_subtree(PoolIndex index) {
+  for (const Slot& slot : nodes_[index].get_slots()) {
+    if (slot.child != 0) {
+      free_subtree(slot.child);
+    }
+  }
+  nodes_.free(index);
 }
 
 std::uint64_t IntervalForest::erase_below(PoolIndex index, const Slot& leaf_slot) {

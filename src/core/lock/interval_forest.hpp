@@ -26,6 +26,8 @@ class IntervalForest {
 
   void insert_record(Tree& tree, PoolIndex record, std::uint64_t rank = 0);
   void erase_record(Tree& tree, PoolIndex record);
+  // Takes O(n), and compares no keys.
+  void erase_tree(Tree& tree);
 
   // Returns a record that overlaps `range`, has a rank below `rank_limit` and `matches`, or 0.
   // `matches` must not change the tree.
@@ -34,6 +36,12 @@ class IntervalForest {
                         Predicate&& matches) const {
     return tree != 0 ? find_in_node(tree, make_query(tree, range, rank_limit), matches) : 0;
   }
+
+  bool has_overlap(Tree tree, RangeView range, std::uint64_t rank_limit = UINT64_MAX) const {
+    return find_record(tree, range, rank_limit, [](PoolIndex) { return true; }) != 0;
+  }
+  // Of the records that overlap `range`, or UINT64_MAX.
+  std::uint64_t find_lowest_rank(Tree tree, RangeView range) const;
 
   // Every Tree must be discarded.
   void clear() {
@@ -45,6 +53,8 @@ class IntervalForest {
     stems_.trim_memory(budget);
   }
   std::uint32_t get_node_count() const { return nodes_.get_size(); }
+  // A measure of the work of all searches and changes.
+  std::uint64_t get_visited_node_count() const { return visited_node_count_; }
 
  private:
   static constexpr std::size_t kMaxSlotCount = 16;
@@ -103,6 +113,8 @@ class IntervalForest {
     }
     return 0;
   }
+  // Lowers `query.rank_limit` to the rank of each overlapping record.
+  void lower_rank_limit(PoolIndex index, Query& query) const;
   std::size_t count_slots_before_end(const Node& node, const Query& query) const;
   bool ends_after_beginning(const Slot& slot, const Query& query) const {
     return slot.end_prefix != query.begin_prefix
@@ -119,6 +131,7 @@ class IntervalForest {
   PoolIndex insert_below(PoolIndex index, const Slot& leaf_slot);
   // Returns the rank that the record had.
   std::uint64_t erase_below(PoolIndex index, const Slot& leaf_slot);
+  void free_subtree(PoolIndex index);
   void try_merge_children(Node& node, std::size_t first_index);
   void choose_stem(Tree tree);
   void update_prefixes(Tree tree, PoolIndex index);
@@ -126,6 +139,7 @@ class IntervalForest {
   const RangeStore& ranges_;
   Pool<Node> nodes_;
   Pool<Stem> stems_;
+  mutable std::uint64_t visited_node_count_ = 0;
 };
 
 }  // namespace interlock

@@ -71,6 +71,12 @@ TEST_P(IntervalForestTest, FindsWhatAScanFinds) {
     forest.find_record(tree, encode_range(query)->get_view(), rank_limit,
                        [&](PoolIndex found) { return !found_records.insert(found).second; });
     ASSERT_EQ(found_records, expected_records) << "step=" << step;
+    std::uint64_t expected_rank = UINT64_MAX;
+    for (const PoolIndex other : expected_records) {
+      expected_rank = std::min(expected_rank, model.at(other).rank);
+    }
+    const std::uint64_t rank = forest.find_lowest_rank(tree, encode_range(query)->get_view());
+    ASSERT_EQ(rank < rank_limit ? rank : UINT64_MAX, expected_rank) << "step=" << step;
   }
   EXPECT_EQ(tree, 0);
   EXPECT_EQ(forest.get_node_count(), 0);

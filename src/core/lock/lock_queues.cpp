@@ -1,6 +1,7 @@
 #include "lock/lock_queues.hpp"
 
 #include <algorithm>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <vector>
 
 namespace interlock {
@@ -252,7 +253,7 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
 void LockQueues::report_conversion_deadlock(const Contention& contention, PoolIndex pending) {
   const PendingRequest& conversion = requests_[pending];
   if (contention.range_queue != 0 && locks_[conversion.lock].held_mode) [[unlikely]] {
-    report_overtaken_waiters(contention, conversion.lock);
+    ranges_.mark_overtaken_waiters(contention.range_queue, conversion.lock);
   }
   bool blocks_other_conversion = false;
   visit_modes(get_conflict_mask(locks_[conversion.lock].held_mode.value_or(Mode::NL)),
@@ -548,7 +549,7 @@ void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest 
   notify_blockers_of_new_request(heads, lock, request.mode);
   const Contention& contention = get_contention(heads);
   if (contention.range_queue != 0 && locks_[lock].held_mode) {
-    report_overtaken_waiters(contention, lock);
+    ranges_.mark_overtaken_waiters(contention.range_queue, lock);
   } else if (!get_range(lock).is_whole() && !contention.converting.is_empty()) {
     report_queued(contention, pending);
   }
@@ -560,6 +561,23 @@ void LockQueues::clear() {
   requests_.clear();
   contentions_.clear();
   ranges_.clear();
+  unreported_locks_.clear();
+}
+
+std::uint32_t LockQueues::count_locks(const QueueHeads& heads, std::uint32_t max_count) const {
+  std::uint32_t count = 0;
+  find_holder(heads, kAllModesMask, [&](const MasterLock&) { return ++count >= max_count; });
+  if (has_requests(heads)) {
+    const Contention& contention = get_contention(heads);
+    for (const RequestList* queue :
+         {&contention.waiting, &contention.deferred, &contention.suspended}) {
+      for (PoolIndex pending = queue->get_front(); pending != 0 && count < max_count;
+           pending = queue->get_next(requests_, pending)) {
+        count += locks_[requests_[pending].lock].held_mode ? 0 : 1;
+      }
+    }
+  }
+  return std::min(count, max_count);
 }
 
 void LockQueues::sort_queue(RequestList& queue) {
@@ -568,7 +586,12 @@ void LockQueues::sort_queue(RequestList& queue) {
     const PendingRequest& request = requests_[pending];
     positions.emplace_back(std::max(request.sequence, request.deferred_sequence), pending);
   });
-  std::sort(positions.begin(), positions.end());
+  if (std::ranges::is_sorted(positions)) {
+    return;
+  }
+  boost::sort::spreadsort::integer_sort(
+      positions.begin(), positions.end(),
+      [](const auto& position, unsigned bit_count) { return position.first >> bit_count; });
   queue = {};
   for (const auto& [sequence, pending] : positions) {
     queue.push_back(requests_, pending);
@@ -601,7 +624,8 @@ void LockQueues::decide_requests_ahead_of_waiters(QueueHeads& heads, ModeMask ex
   }
 }
 
-void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
+void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes,
+                                 std::uint32_t max_count) {
   if (!has_requests(heads)) {
     return;
   }
@@ -618,14 +642,35 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes) {
   if (has_ranges(heads)) {
     wake_all_requests(get_contention(heads));
   }
-  grant_queued(heads, UINT32_MAX, excluded_modes);
+  grant_queued(heads, max_count, excluded_modes);
   if (!has_requests(heads)) {
     return;
   }
   const Contention& contention = get_contention(heads);
-  const auto report = [&](PoolIndex pending) { report_queued(contention, pending); };
+  std::uint32_t count = 0;
+  const auto report = [&](PoolIndex pending) {
+    count++ < max_count ? report_queued(contention, pending)
+                        : unreported_locks_.push_back(requests_[pending].lock);
+  };
   contention.converting.visit_all(requests_, report);
   contention.waiting.visit_all(requests_, report);
+}
+
+// A slot that another queued lock has taken since only causes a needless report.
+void LockQueues::report_positions(std::uint32_t max_count,
+                                  const std::function<const QueueHeads&(PoolIndex)>& get_heads) {
+  for (std::uint32_t count = 0; count < max_count && has_unreported_positions(); ++count) {
+    PoolIndex lock = 0;
+    if (!unreported_locks_.empty()) {
+      lock = unreported_locks_.front();
+      unreported_locks_.pop_front();
+    } else {
+      lock = ranges_.take_overtaken_waiter();
+    }
+    if (locks_.contains(lock) && is_queued(lock)) {
+      report_queued(get_contention(get_heads(locks_[lock].resource)), locks_[lock].request);
+    }
+  }
 }
 
 }  // namespace interlock

@@ -65,12 +65,41 @@ bool LockQueues::overlaps_deferred_request(const QueueHeads& heads, PoolIndex lo
          ranges_.find_deferred_lock(find_range_queue(heads), lock, modes) != 0;
 }
 
+bool LockQueues::is_request_excluded(PoolIndex lock, ModeMask excluded_modes) const {
+  return (narrow_excluded_modes(lock, excluded_modes) &
+          (get_mode_bit(requests_[locks_[lock].request].request.mode) | kUnknownRequest)) != 0;
+}
+
+std::vector<PoolIndex> LockQueues::find_blocked_requests(
+    const QueueHeads& heads, const std::function<bool(const MasterLock&)>& is_blocker,
+    ModeMask excluded_modes) const {
+  std::vector<PoolIndex> holders;
+  visit_holders(heads, get_conflict_mask(Mode::EX), [&](PoolIndex lock) {
+    if (is_blocker(locks_[lock])) {
+      holders.push_back(lock);
+    }
+  });
+  if (holders.empty() && excluded_modes == 0) {
+    return {};
+  }
+  const Contention& contention = get_contention(heads);
+  std::vector<PoolIndex> requests;
+  for (const RequestList* list :
+       {&contention.converting, &contention.waiting, &contention.deferred, &contention.suspended}) {
+    list->visit_all(requests_,
+                    [&](PoolIndex pending) { requests.push_back(requests_[pending].lock); });
+  }
+  return ranges_.find_blocked_requests(holders, std::move(requests), [&](PoolIndex lock) {
+    return is_request_excluded(lock, excluded_modes);
+  });
+}
+
 [[gnu::noinline]] std::uint32_t LockQueues::grant_ready_requests(QueueHeads& heads,
                                                                  std::uint32_t max_count,
                                                                  ModeMask excluded_modes) {
   const PoolIndex queue = find_range_queue(heads);
   std::uint32_t count = 0;
-  while (count < max_count && (excluded_modes & kUnknownRequest) == 0) {
+  while (count < max_count) {
     const PoolIndex lock = ranges_.take_ready_queued(queue);
     if (lock == 0) {
       break;
@@ -82,8 +111,7 @@ bool LockQueues::overlaps_deferred_request(const QueueHeads& heads, PoolIndex lo
     }
     if (blocker != 0) {
       ranges_.watch_blocker(lock, blocker);
-    } else if (!request.has_flag(kBehindWrites) &&
-               (narrow_excluded_modes(lock, excluded_modes) & get_mode_bit(request.mode)) == 0) {
+    } else if (!request.has_flag(kBehindWrites) && !is_request_excluded(lock, excluded_modes)) {
       withdraw_request(heads, lock);
       grant_request(heads, lock, request);
       ++count;
@@ -122,30 +150,10 @@ void LockQueues::wake_all_requests(const Contention& contention) {
   }
 }
 
-// A waiter with the same mode has notified the blockers of every range within its own.
 [[gnu::noinline]] void LockQueues::notify_overlapping_blockers(const QueueHeads& heads,
                                                                PoolIndex requester, Mode mode) {
-  const PoolIndex queue = find_range_queue(heads);
-  const PoolIndex waiter =
-      ranges_.find_other_lock(queue, Role::waiting, requester, get_mode_bit(mode));
-  if (waiter == 0 || !get_range(waiter).contains(get_range(requester))) {
-    ranges_.visit_other_locks(queue, Role::held, requester, get_conflict_mask(mode),
-                              [&](PoolIndex lock) { notify_blocker(lock, mode); });
-  }
-}
-
-// See WaitRecord::first_waiter_sequence.
-[[gnu::noinline]] void LockQueues::report_overtaken_waiters(const Contention& contention,
-                                                            PoolIndex converter) {
-  if (requests_[locks_[converter].request].request.has_flag(kBehindWrites)) {
-    return;
-  }
-  ranges_.visit_other_locks(contention.range_queue, Role::waiting, converter, kAllModesMask,
-                            [&](PoolIndex waiter) {
-                              if (!get_range(waiter).is_whole()) {
-                                report_queued(contention, locks_[waiter].request);
-                              }
-                            });
+  ranges_.notify_blockers(find_range_queue(heads), requester, mode,
+                          [&](PoolIndex lock) { notify_blocker(lock, mode); });
 }
 
 // A conversion is queued in any case, since that does not change what it waits for.

@@ -11,13 +11,14 @@ void RangeQueues::set_range(PoolIndex queue, PoolIndex lock, RangeView range) {
 
 void RangeQueues::add_holder(PoolIndex queue, PoolIndex lock) {
   if (const std::optional<Mode> mode = locks_[lock].held_mode) {
-    forest_.insert_record(get_tree(queue, Role::held, *mode), lock);
+    forest_.insert_record(get_tree(queue, 0, *mode), lock);
   }
 }
 
 void RangeQueues::remove_holder(PoolIndex queue, PoolIndex lock) {
   if (const std::optional<Mode> mode = locks_[lock].held_mode) {
-    forest_.erase_record(get_tree(queue, Role::held, *mode), lock);
+    forest_.erase_record(get_tree(queue, holder_partitions_.exchange_element(lock, 0), *mode),
+                         lock);
     wake_watchers(queue, lock);
   }
 }
@@ -25,22 +26,39 @@ void RangeQueues::remove_holder(PoolIndex queue, PoolIndex lock) {
 IntervalForest::Tree& RangeQueues::get_request_tree(PoolIndex queue, PoolIndex lock) {
   const PendingRequest& pending = get_request(lock);
   if (pending.sequence == 0) {
-    return get_tree(queue, Role::unqueued, pending.combined_mode);
+    return get_tree(queue, kUnqueued, pending.combined_mode);
   }
-  return get_tree(queue, locks_[lock].held_mode ? Role::converting : Role::waiting,
-                  pending.request.mode);
+  if (locks_[lock].held_mode) {
+    return get_tree(queue, kConverting, pending.request.mode);
+  }
+  const bool is_reported = !get_range(lock).is_whole() && !get_watch(lock).is_overtaken;
+  return get_tree(queue, is_reported ? kReportedWaiting : kOtherWaiting, pending.request.mode);
+}
+
+bool RangeQueues::is_overtaking_conversion(PoolIndex lock) const {
+  const PendingRequest& pending = get_request(lock);
+  return pending.sequence != 0 && locks_[lock].held_mode &&
+         !pending.request.has_flag(kBehindWrites);
 }
 
 void RangeQueues::add_request(PoolIndex queue, PoolIndex lock) {
   const PendingRequest& pending = get_request(lock);
+  watches_[get_or_create_watch(lock)].conversion_sequence = 0;
   forest_.insert_record(get_request_tree(queue, lock), lock,
                         std::max(pending.sequence, pending.deferred_sequence));
-  watches_[get_or_create_watch(lock)].conversion_sequence = 0;
+  if (is_overtaking_conversion(lock)) {
+    forest_.insert_record(queues_[queue].overtaking_conversions, lock,
+                          UINT64_MAX - pending.sequence);
+  }
   wake_request(queue, lock);
 }
 
 void RangeQueues::remove_request(PoolIndex queue, PoolIndex lock) {
   forest_.erase_record(get_request_tree(queue, lock), lock);
+  if (is_overtaking_conversion(lock)) {
+    forest_.erase_record(queues_[queue].overtaking_conversions, lock);
+  }
+  watches_[watch_indexes_.get_element(lock)].is_overtaken = false;
   move_watch(watch_indexes_.get_element(lock), nullptr);
   wake_watchers(queue, lock);
 }
@@ -60,14 +78,123 @@ PoolIndex RangeQueues::find_deferred_lock(PoolIndex queue, PoolIndex lock, ModeM
 }
 
 std::uint64_t RangeQueues::fix_conversion_sequence(PoolIndex queue, PoolIndex lock) {
+  if (get_watch(lock).is_overtaken) {
+    set_overtaken(queue, lock, false);
+  }
+  const std::uint64_t rank =
+      forest_.find_lowest_rank(queues_[queue].overtaking_conversions, get_range(lock));
   std::uint64_t& sequence = watches_[watch_indexes_.get_element(lock)].conversion_sequence;
-  visit_other_locks(queue, Role::converting, lock, kAllModesMask, [&](PoolIndex converter) {
-    if (const PendingRequest& conversion = get_request(converter);
-        !conversion.request.has_flag(kBehindWrites)) {
-      sequence = std::max(sequence, conversion.sequence);
-    }
-  });
+  sequence = std::max(sequence, UINT64_MAX - rank);
   return sequence;
+}
+
+std::vector<PoolIndex> RangeQueues::collect_overlapping_locks(IntervalForest::Tree tree,
+                                                              PoolIndex lock) const {
+  std::vector<PoolIndex> locks;
+  forest_.find_record(tree, get_range(lock), UINT64_MAX, [&](PoolIndex other) {
+    if (other != lock) {
+      locks.push_back(other);
+    }
+    return false;
+  });
+  return locks;
+}
+
+void RangeQueues::notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
+                                  const std::function<void(PoolIndex)>& notify) {
+  for (std::size_t partition = 0; partition < kNotifiedModeSets.size(); ++partition) {
+    if ((kNotifiedModeSets[partition] & get_mode_bit(mode)) != 0) {
+      continue;
+    }
+    const auto new_partition = static_cast<std::uint8_t>(
+        std::ranges::find(kNotifiedModeSets, kNotifiedModeSets[partition] | get_modes_up_to(mode)) -
+        kNotifiedModeSets.begin());
+    visit_modes(get_conflict_mask(mode), [&](Mode held_mode) {
+      IntervalForest::Tree& tree = get_tree(queue, partition, held_mode);
+      for (const PoolIndex holder : collect_overlapping_locks(tree, lock)) {
+        notify(holder);
+        forest_.erase_record(tree, holder);
+        forest_.insert_record(get_tree(queue, new_partition, held_mode), holder);
+        holder_partitions_.exchange_element(holder, new_partition);
+      }
+    });
+  }
+}
+
+void RangeQueues::set_overtaken(PoolIndex queue, PoolIndex lock, bool is_overtaken) {
+  forest_.erase_record(get_request_tree(queue, lock), lock);
+  watches_[watch_indexes_.get_element(lock)].is_overtaken = is_overtaken;
+  forest_.insert_record(get_request_tree(queue, lock), lock, get_request(lock).sequence);
+}
+
+void RangeQueues::mark_overtaken_waiters(PoolIndex queue, PoolIndex converter) {
+  if (!is_overtaking_conversion(converter)) {
+    return;
+  }
+  for (const Mode mode : kAllModes) {
+    for (const PoolIndex waiter :
+         collect_overlapping_locks(get_tree(queue, kReportedWaiting, mode), converter)) {
+      set_overtaken(queue, waiter, true);
+      overtaken_waiters_.push_back(waiter);
+    }
+  }
+}
+
+PoolIndex RangeQueues::take_overtaken_waiter() {
+  const PoolIndex lock = overtaken_waiters_.front();
+  overtaken_waiters_.pop_front();
+  const PoolIndex watch = watch_indexes_.get_element(lock);
+  return watch != 0 && watches_[watch].is_overtaken ? lock : 0;
+}
+
+// One pass in the order of service, with trees of only the blocked requests. "Behind" is as for
+// find_request_ahead().
+std::vector<PoolIndex> RangeQueues::find_blocked_requests(
+    std::span<const PoolIndex> holders, std::vector<PoolIndex> requests,
+    const std::function<bool(PoolIndex)>& is_blocked) const {
+  std::array<IntervalForest::Tree, kModeCount> holder_trees{};
+  for (const PoolIndex holder : holders) {
+    scratch_forest_.insert_record(
+        holder_trees[get_mode_index(locks_[holder].held_mode.value_or(Mode::NL))], holder);
+  }
+  const auto conflicts_with_holder = [&](PoolIndex lock) {
+    return std::ranges::any_of(kAllModes, [&](Mode mode) {
+      return !are_compatible(mode, get_request(lock).request.mode) &&
+             scratch_forest_.find_record(holder_trees[get_mode_index(mode)], get_range(lock),
+                                         UINT64_MAX,
+                                         [lock](PoolIndex other) { return other != lock; }) != 0;
+    });
+  };
+  std::ranges::sort(requests, {}, [this](PoolIndex lock) {
+    return std::tuple(!locks_[lock].held_mode, get_request(lock).sequence, lock);
+  });
+  IntervalForest::Tree blocked_tree = 0;
+  IntervalForest::Tree behind_writes_tree = 0;
+  std::vector<PoolIndex> blocked_locks;
+  for (const PoolIndex lock : requests) {
+    const PendingRequest& pending = get_request(lock);
+    const std::uint64_t last_sequence =
+        std::max(pending.sequence, get_watch(lock).conversion_sequence);
+    const bool is_behind_blocked_request =
+        pending.sequence != 0 &&
+        (scratch_forest_.has_overlap(blocked_tree, get_range(lock)) ||
+         scratch_forest_.has_overlap(behind_writes_tree, get_range(lock), last_sequence + 1));
+    if (!is_behind_blocked_request && !conflicts_with_holder(lock) && !is_blocked(lock)) {
+      continue;
+    }
+    blocked_locks.push_back(lock);
+    if (pending.sequence != 0 && locks_[lock].held_mode && !is_overtaking_conversion(lock)) {
+      scratch_forest_.insert_record(behind_writes_tree, lock, pending.sequence);
+    } else if (pending.sequence != 0) {
+      scratch_forest_.insert_record(blocked_tree, lock);
+    }
+  }
+  for (IntervalForest::Tree& tree : holder_trees) {
+    scratch_forest_.erase_tree(tree);
+  }
+  scratch_forest_.erase_tree(blocked_tree);
+  scratch_forest_.erase_tree(behind_writes_tree);
+  return blocked_locks;
 }
 
 PoolIndex RangeQueues::get_or_create_watch(PoolIndex lock) {
@@ -122,6 +249,8 @@ void RangeQueues::clear() {
   queues_.clear();
   watches_.clear();
   watch_indexes_ = {};
+  holder_partitions_ = {};
+  overtaken_waiters_.clear();
 }
 
 void RangeQueues::trim_memory(TrimBudget& budget) {
@@ -130,6 +259,8 @@ void RangeQueues::trim_memory(TrimBudget& budget) {
   queues_.trim_memory(budget);
   watches_.trim_memory(budget);
   watch_indexes_.trim_memory(budget);
+  holder_partitions_.trim_memory(budget);
+  scratch_forest_.trim_memory(budget);
 }
 
 }  // namespace interlock

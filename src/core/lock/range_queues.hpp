@@ -1,6 +1,10 @@
 // Who overlaps and who blocks whom, on the resources that have range locks.
 #pragma once
 
+#include <deque>
+#include <functional>
+#include <vector>
+
 #include "lock/holder_lists.hpp"
 #include "lock/interval_forest.hpp"
 #include "lock/pending_request.hpp"
@@ -14,6 +18,9 @@ namespace interlock {
 // blocks it, and becomes *ready* when that lock changes.
 //
 // Invariant: a request is ready, watches a lock that blocks it, or waits for wake_request().
+//
+// A lock that needs no further notice or report is in another tree than one that may need it. So
+// no request visits a lock that an earlier request has already dealt with.
 //
 // Each operation takes O(log n) for every lock that it examines. Not thread-safe.
 class RangeQueues {
@@ -46,11 +53,14 @@ class RangeQueues {
   template <typename Predicate>
   PoolIndex find_lock(PoolIndex queue, Role role, RangeView range, ModeMask modes,
                       std::uint64_t sequence, Predicate&& matches) const {
-    const auto& trees = queues_[queue].trees[static_cast<std::size_t>(role)];
+    const auto [first_partition, last_partition] = kRolePartitions[static_cast<std::size_t>(role)];
     for (; modes != 0; modes &= modes - 1) {
-      if (const PoolIndex lock =
-              forest_.find_record(trees[std::countr_zero(modes)], range, sequence, matches)) {
-        return lock;
+      const auto& trees = queues_[queue].trees[std::countr_zero(modes)];
+      for (std::size_t partition = first_partition; partition <= last_partition; ++partition) {
+        if (const PoolIndex lock =
+                forest_.find_record(trees[partition], range, sequence, matches)) {
+          return lock;
+        }
       }
     }
     return 0;
@@ -107,6 +117,24 @@ class RangeQueues {
   // 0. The request then stays behind every overlapping conversion up to that position.
   std::uint64_t fix_conversion_sequence(PoolIndex queue, PoolIndex lock);
 
+  // Calls notify(holder) for each other holder that blocks `mode` for `lock`, unless an earlier
+  // call has found `mode` in its notified_modes. `notify` must add it there.
+  void notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
+                       const std::function<void(PoolIndex)>& notify);
+  // Marks the conversion sequence of each queued new range request that overlaps `converter` as
+  // outdated, until the next fix_conversion_sequence().
+  void mark_overtaken_waiters(PoolIndex queue, PoolIndex converter);
+  // Of all queues. May be true although none is left.
+  bool has_overtaken_waiters() const { return !overtaken_waiters_.empty(); }
+  // Needs has_overtaken_waiters(). Returns the lock of the oldest mark, or 0 if that has ended.
+  PoolIndex take_overtaken_waiter();
+
+  // Returns the locks of those `requests` that `is_blocked`, that conflict with one of `holders`,
+  // or that are queued behind such a request. Both are locks of one queue. Takes O(n log n).
+  std::vector<PoolIndex> find_blocked_requests(
+      std::span<const PoolIndex> holders, std::vector<PoolIndex> requests,
+      const std::function<bool(PoolIndex)>& is_blocked) const;
+
   // These return the lock of a ready request, which then waits for wake_request(), or 0.
   PoolIndex take_ready_queued(PoolIndex queue) { return take_ready(queues_[queue].ready_queued); }
   PoolIndex take_ready_deferred(PoolIndex queue) {
@@ -116,11 +144,32 @@ class RangeQueues {
   void watch_blocker(PoolIndex lock, PoolIndex blocker);
   void wake_request(PoolIndex queue, PoolIndex lock);
 
+  std::uint64_t get_visited_node_count() const {
+    return forest_.get_visited_node_count() + scratch_forest_.get_visited_node_count();
+  }
   void clear();
   void trim_memory(TrimBudget& budget);
 
  private:
-  static constexpr std::size_t kRoleCount = 4;
+  // A holder in the partition with this index has had at least these notices.
+  static constexpr std::array<ModeMask, 7> kNotifiedModeSets{
+      0,
+      get_modes_up_to(Mode::CR),
+      get_modes_up_to(Mode::CW),
+      get_modes_up_to(Mode::PR),
+      get_modes_up_to(Mode::CW) | get_modes_up_to(Mode::PR),
+      get_modes_up_to(Mode::PW),
+      kAllModesMask};
+  static constexpr std::size_t kConverting = kNotifiedModeSets.size();
+  static constexpr std::size_t kReportedWaiting = kConverting + 1;
+  static constexpr std::size_t kOtherWaiting = kConverting + 2;  // Plain or overtaken.
+  static constexpr std::size_t kUnqueued = kConverting + 3;
+  // By role: its first and its last partition.
+  static constexpr std::array<std::pair<std::size_t, std::size_t>, 4> kRolePartitions{
+      {{0, kConverting - 1},
+       {kConverting, kConverting},
+       {kReportedWaiting, kOtherWaiting},
+       {kUnqueued, kUnqueued}}};
 
   // Of a lock that has had a request or a watcher.
   struct Watch {
@@ -129,10 +178,14 @@ class RangeQueues {
     IndexList<Watch> watchers;
     IndexList<Watch>* list = nullptr;  // The list that contains its request, if any.
     std::uint64_t conversion_sequence = 0;
+    bool is_overtaken = false;  // conversion_sequence is outdated.
   };
 
   struct Queue {
-    std::array<std::array<IntervalForest::Tree, kModeCount>, kRoleCount> trees{};
+    // By mode and partition.
+    std::array<std::array<IntervalForest::Tree, kUnqueued + 1>, kModeCount> trees{};
+    // The queued conversions without kBehindWrites. The last one has the lowest rank.
+    IntervalForest::Tree overtaking_conversions = 0;
     IndexList<Watch> ready_queued;
     IndexList<Watch> ready_deferred;
     std::uint32_t range_lock_count = 0;
@@ -141,9 +194,14 @@ class RangeQueues {
   const PendingRequest& get_request(PoolIndex lock) const {
     return requests_[locks_[lock].request];
   }
-  IntervalForest::Tree& get_tree(PoolIndex queue, Role role, Mode mode) {
-    return queues_[queue].trees[static_cast<std::size_t>(role)][get_mode_index(mode)];
+  IntervalForest::Tree& get_tree(PoolIndex queue, std::size_t partition, Mode mode) {
+    return queues_[queue].trees[get_mode_index(mode)][partition];
   }
+  // These two need a lock with a request.
+  bool is_overtaking_conversion(PoolIndex lock) const;
+  void set_overtaken(PoolIndex queue, PoolIndex lock, bool is_overtaken);
+  // Returns the records of `tree` that overlap `lock`, apart from `lock`.
+  std::vector<PoolIndex> collect_overlapping_locks(IntervalForest::Tree tree, PoolIndex lock) const;
   IntervalForest::Tree& get_request_tree(PoolIndex queue, PoolIndex lock);
   // Needs a lock with a request.
   const Watch& get_watch(PoolIndex lock) const {
@@ -159,9 +217,12 @@ class RangeQueues {
   const Pool<PendingRequest>& requests_;
   RangeStore ranges_;
   IntervalForest forest_{ranges_};
+  mutable IntervalForest scratch_forest_{ranges_};  // Empty between calls.
   Pool<Queue> queues_;
   Pool<Watch> watches_;
-  SparseArray<PoolIndex> watch_indexes_;  // By lock.
+  SparseArray<PoolIndex> watch_indexes_;         // By lock.
+  SparseArray<std::uint8_t> holder_partitions_;  // By lock.
+  std::deque<PoolIndex> overtaken_waiters_;      // Contains each marked lock, and possibly others.
 };
 
 }  // namespace interlock

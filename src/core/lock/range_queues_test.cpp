@@ -77,6 +77,29 @@ class KeySetModel {
            });
   }
 
+  // The requests that conflict with the lock `number`, or are behind such a request.
+  std::set<int> find_blocked_requests(int number) const {
+    const Lock& holder = locks.at(number);
+    std::set<int> numbers;
+    for (auto entry = locks.begin(); entry != locks.end();) {
+      const int candidate = entry->first;
+      const Lock& lock = (entry++)->second;
+      const auto is_ahead = [&](int other_number) {
+        const Lock& other = locks.at(other_number);
+        return (other.keys & lock.keys).any() && std::pair(!other.held_mode, other.position) <
+                                                     std::pair(!lock.held_mode, lock.position);
+      };
+      if (lock.requested_mode &&
+          ((candidate != number && (holder.keys & lock.keys).any() &&
+            blocks_mode(holder, *lock.requested_mode)) ||
+           std::ranges::any_of(numbers, is_ahead)) &&
+          numbers.insert(candidate).second) {
+        entry = locks.begin();
+      }
+    }
+    return numbers;
+  }
+
   std::string describe_queues() const {
     std::array<std::map<int, std::string>, 3> lists;
     for (const auto& [number, lock] : locks) {
@@ -163,6 +186,10 @@ TEST(RangeQueuesTest, MatchesModelOfKeySets) {
       SCOPED_TRACE(fmt::format("seed={} step={}", seed, step));
       apply_random_range_operation(random, 2 + seed % 40, driver, model);
       ASSERT_EQ(driver.describe_queues(), model.describe_queues());
+      if (driver.has_ranges()) {
+        const int number = std::next(model.locks.begin(), step % model.locks.size())->first;
+        ASSERT_EQ(driver.find_blocked_requests(number), model.find_blocked_requests(number));
+      }
       for (const auto& [number, mode] : driver.take_notices()) {
         KeySetModel::Lock& holder = model.locks.at(number);
         ASSERT_TRUE(model.blocks_request(holder, mode)) << "needless notice to " << number;
@@ -199,6 +226,60 @@ TEST(RangeQueuesTest, GrantsDisjointRangeBeforeEarlierWaiter) {
   driver.request_mode(5, Mode::CR);
   driver.release_lock(1);
   EXPECT_EQ(driver.describe_queues(), "granted=[2:EX 3:EX] converting=[] waiting=[4:EX 5:CR]");
+}
+
+// Counts the nodes of interval trees that a scenario visits.
+class RangeWorkTest : public testing::Test {
+ protected:
+  static constexpr int kLockCount = 4000;  // Of each kind.
+
+  int request_range(int begin, int end, Mode mode) {
+    driver_.create_range_lock(++last_number_, make_integer_range(begin, end));
+    driver_.request_mode(last_number_, mode);
+    return last_number_;
+  }
+  // A quadratic scenario visits kLockCount / 16 nodes or more for each lock.
+  void TearDown() override { EXPECT_LT(driver_.get_visited_node_count(), 60U * last_number_); }
+
+  QueueTestDriver driver_;
+  int last_number_ = 0;
+};
+
+TEST_F(RangeWorkTest, WritersVisitEachReaderOnce) {
+  for (int key = 0; key < kLockCount; ++key) {
+    request_range(key, key + 1, Mode::PR);
+  }
+  for (int key = 0; key < kLockCount; ++key) {
+    request_range(key / 8, key + kLockCount, Mode::EX);
+  }
+  EXPECT_EQ(driver_.take_notices().size(), kLockCount);
+}
+
+TEST_F(RangeWorkTest, ConversionsCauseOneReportForEachWaiter) {
+  for (int key = 0; key < kLockCount; ++key) {
+    request_range(key, key + 1, Mode::PR);
+  }
+  request_range(0, kLockCount, Mode::PR);
+  request_range(kLockCount, kLockCount + 1, Mode::EX);
+  for (int count = 0; count < kLockCount; ++count) {
+    request_range(0, kLockCount + 1, Mode::PR);
+  }
+  for (int number = 1; number <= kLockCount; ++number) {
+    driver_.request_mode(number, Mode::EX);
+  }
+  const std::vector<std::uint64_t> reports = driver_.take_position_reports();
+  EXPECT_EQ(reports.size(), 3 * kLockCount);
+  EXPECT_EQ(std::ranges::count(reports, 2 * kLockCount), kLockCount);  // The last conversion.
+}
+
+TEST_F(RangeWorkTest, OnePassFindsAllBlockedRequests) {
+  const int holder = request_range(0, 1, Mode::EX);
+  const int other_holder = request_range(-1, 0, Mode::EX);
+  for (int key = 0; key < kLockCount; ++key) {
+    request_range(key, key + kLockCount, Mode::EX);
+  }
+  EXPECT_EQ(driver_.find_blocked_requests(holder).size(), kLockCount);
+  EXPECT_EQ(driver_.find_blocked_requests(other_holder).size(), 0);
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ void Master::relax_restriction(PoolIndex resource_index, bool is_frozen, ModeMas
     submission_orders_.erase(resource_index);
   }
   if (has_changed && !is_frozen) {
-    queues_.resume_granting(resource.queues, excluded_modes);
+    queues_.resume_granting(resource.queues, excluded_modes, context_.slice_size);
     serve_requests(resource_index);
     while (const auto entry = deferred_acknowledgements_.extract(resource_index)) {
       acknowledge_release(resource_index, entry.mapped().owner, entry.mapped().lock);

@@ -14,6 +14,12 @@ ModeMask get_modes_excluded_by(WitnessRecord record) {
          (record.is_revocable ? get_mode_bit(Mode::PW) : 0);
 }
 
+WitnessRecordSet::Bound get_record_bound(WitnessRecord record) {
+  return {.excluded_modes = record.is_assignment ? ModeMask{0} : get_modes_excluded_by(record),
+          .is_assigned = record.is_assignment,
+          .has_retained_lock = is_retained(record.mode, record.is_persistent)};
+}
+
 }  // namespace
 
 void WitnessRecordSet::apply_record(const WitnessRecordMessage& message) {
@@ -31,11 +37,21 @@ void WitnessRecordSet::apply_record(const WitnessRecordMessage& message) {
     });
   }
   if (!message.witness_record.is_empty()) {
-    index = index != 0 ? index : insert_record(name, head, key);
+    if (index != 0) {
+      remove_from_group(head, index);
+    } else {
+      if (head != 0 && first_groups_.get_element(head) == 0) {
+        add_to_group(head, head);
+      }
+      index = insert_record(name, head, key);
+    }
     ranges_.set_range(index, message.range.value);
     Record& record = records_[index];
     record.witness_record = message.witness_record;
     record.generation = get_generation(record.shard);
+    if (record.links.next != index) {
+      add_to_group(head, index);
+    }
   } else if (index != 0) {
     erase_record(name, head, index);
   }
@@ -59,6 +75,7 @@ PoolIndex WitnessRecordSet::insert_record(const HashedName& name, PoolIndex head
 }
 
 void WitnessRecordSet::erase_record(const HashedName& name, PoolIndex head, PoolIndex index) {
+  remove_from_group(head, index);
   const ListLinks links = records_[index].links;
   if (index != head) {
     followers_.erase(get_follower_hash(name, records_[index].key), index);
@@ -67,6 +84,7 @@ void WitnessRecordSet::erase_record(const HashedName& name, PoolIndex head, Pool
     if (links.next != index) {
       followers_.erase(get_follower_hash(name, records_[links.next].key), links.next);
       heads_.insert(name.hash, links.next);
+      first_groups_.exchange_element(links.next, first_groups_.exchange_element(head, 0));
     }
   }
   records_[links.previous].links.next = links.next;
@@ -74,6 +92,53 @@ void WitnessRecordSet::erase_record(const HashedName& name, PoolIndex head, Pool
   names_.clear(records_[index].name);
   ranges_.set_range(index, {});
   records_.free(index);
+}
+
+PoolIndex WitnessRecordSet::find_group(IndexList<Group> groups, PoolIndex index) const {
+  const Bound bound = get_record_bound(records_[index].witness_record);
+  PoolIndex group = groups.get_front();
+  while (group != 0 && (groups_[group].bound != bound ||
+                        groups_[group].generation != records_[index].generation)) {
+    group = groups.get_next(groups_, group);
+  }
+  return group;
+}
+
+void WitnessRecordSet::add_to_group(PoolIndex head, PoolIndex index) {
+  IndexList<Group> groups(first_groups_.get_element(head));
+  PoolIndex group = find_group(groups, index);
+  if (group == 0) {
+    group = groups_.allocate();
+    groups_[group] = {.bound = get_record_bound(records_[index].witness_record),
+                      .generation = records_[index].generation};
+    groups.push_back(groups_, group);
+    first_groups_.exchange_element(head, groups.get_front());
+  }
+  if (ranges_.get_range(index).is_whole()) {
+    ++groups_[group].plain_record_count;
+  } else {
+    forest_.insert_record(groups_[group].range_records, index);
+  }
+}
+
+void WitnessRecordSet::remove_from_group(PoolIndex head, PoolIndex index) {
+  IndexList<Group> groups(first_groups_.get_element(head));
+  if (groups.is_empty()) {
+    return;
+  }
+  const PoolIndex group_index = find_group(groups, index);
+  INTERLOCK_CHECK(group_index != 0, "witness record={} is in no group", index);
+  Group& group = groups_[group_index];
+  if (ranges_.get_range(index).is_whole()) {
+    --group.plain_record_count;
+  } else {
+    forest_.erase_record(group.range_records, index);
+  }
+  if (group.plain_record_count == 0 && group.range_records == 0) {
+    groups.erase(groups_, group_index);
+    groups_.free(group_index);
+    first_groups_.exchange_element(head, groups.get_front());
+  }
 }
 
 void WitnessRecordSet::reset_shards(const std::vector<ShardId>& shards) {
@@ -96,23 +161,38 @@ bool WitnessRecordSet::erase_obsolete_records(std::uint32_t slot_count) {
 }
 
 WitnessRecordSet::Bound WitnessRecordSet::get_bound(const HashedName& name, RangeView range) const {
-  Bound bound;
   const PoolIndex head = find_head(name);
-  for (PoolIndex index = head; index != 0;) {
-    const Record& record = records_[index];
-    if (!is_obsolete(record) && (range.is_whole() || ranges_.get_range(index).overlaps(range))) {
-      bound.is_assigned |= record.witness_record.is_assignment;
-      bound.has_retained_lock |=
-          is_retained(record.witness_record.mode, record.witness_record.is_persistent);
-      bound.excluded_modes |=
-          record.witness_record.is_assignment ? 0 : get_modes_excluded_by(record.witness_record);
-    }
-    index = record.links.next != head ? record.links.next : 0;
+  if (head == 0) {
+    return {};
   }
+  const Record& record = records_[head];
+  const IndexList<Group> groups(first_groups_.get_element(head));
+  if (groups.is_empty()) {
+    return !is_obsolete(record) && ranges_.get_range(head).overlaps(range)
+               ? get_record_bound(record.witness_record)
+               : Bound();
+  }
+  Bound bound;
+  groups.visit_all(groups_, [&](PoolIndex index) {
+    const Group& group = groups_[index];
+    if (group.generation == get_generation(record.shard) &&
+        (group.plain_record_count != 0 || forest_.has_overlap(group.range_records, range))) {
+      bound.excluded_modes |= group.bound.excluded_modes;
+      bound.is_assigned |= group.bound.is_assigned;
+      bound.has_retained_lock |= group.bound.has_retained_lock;
+    }
+  });
   return bound;
 }
 
 std::vector<WitnessRecordSet::TakenRecord> WitnessRecordSet::take_records(const HashedName& name) {
+  // Erasing the trees as a whole costs less than erasing each record.
+  IndexList<Group> groups(first_groups_.exchange_element(find_head(name), 0));
+  while (const PoolIndex group = groups.get_front()) {
+    forest_.erase_tree(groups_[group].range_records);
+    groups.erase(groups_, group);
+    groups_.free(group);
+  }
   std::vector<TakenRecord> witness_records;
   while (const PoolIndex head = find_head(name)) {
     if (!is_obsolete(records_[head])) {
@@ -138,6 +218,9 @@ void WitnessRecordSet::trim_memory(TrimBudget& budget) {
   records_.trim_memory(budget);
   names_.trim_memory(budget);
   ranges_.trim_memory(budget);
+  forest_.trim_memory(budget);
+  groups_.trim_memory(budget);
+  first_groups_.trim_memory(budget);
   heads_.trim_memory(budget);
   followers_.trim_memory(budget);
 }

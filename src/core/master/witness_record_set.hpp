@@ -8,13 +8,15 @@
 #include "base/range_store.hpp"
 #include "base/segmented_index.hpp"
 #include "directory/shard_map.hpp"
+#include "lock/interval_forest.hpp"
 #include "protocol/takeover_messages.hpp"
 
 namespace interlock {
 
 // The records are indexed by name at all times, so a takeover can use them at once. Those of one
-// name form a list, whose head is in `heads_` and whose other records are in `followers_`. So an
-// update costs the same however many locks a name has. Not thread-safe.
+// name form a list, whose head is in `heads_` and whose other records are in `followers_`. From its
+// second record on, a name also has a *group* for each bound that its records imply. So an update
+// and a search take O(1) for plain locks, and O(log n) for ranges. Not thread-safe.
 class WitnessRecordSet {
  public:
   // What the records of one name imply.
@@ -23,6 +25,8 @@ class WitnessRecordSet {
     ModeMask excluded_modes = 0;
     bool is_assigned = false;
     bool has_retained_lock = false;  // An assignment counts as one.
+
+    bool operator==(const Bound&) const = default;
   };
 
   struct TakenRecord {
@@ -32,6 +36,9 @@ class WitnessRecordSet {
 
   explicit WitnessRecordSet(MemberId owner, bool is_exact = false)
       : owner_(owner), is_exact_(is_exact) {}
+
+  WitnessRecordSet(const WitnessRecordSet&) = delete;
+  WitnessRecordSet& operator=(const WitnessRecordSet&) = delete;
 
   MemberId get_owner() const { return owner_; }
   // Whether the records were already retained locks.
@@ -68,6 +75,7 @@ class WitnessRecordSet {
     });
   }
 
+  std::uint64_t get_visited_node_count() const { return forest_.get_visited_node_count(); }
   void trim_memory(TrimBudget& budget);
 
  private:
@@ -77,6 +85,15 @@ class WitnessRecordSet {
     ShardId shard = 0;
     std::uint32_t generation = 0;  // Of its shard, when it was applied.
     std::uint32_t key = 0;         // The handle, and its kind in the lowest bit.
+    ListLinks links;
+  };
+
+  // The records of one name that have the same bound and generation. It is never empty.
+  struct Group {
+    Bound bound;
+    std::uint32_t generation = 0;
+    std::uint32_t plain_record_count = 0;
+    IntervalForest::Tree range_records = 0;
     ListLinks links;
   };
 
@@ -98,12 +115,20 @@ class WitnessRecordSet {
   // `head` is 0 if `name` has no record.
   PoolIndex insert_record(const HashedName& name, PoolIndex head, std::uint32_t key);
   void erase_record(const HashedName& name, PoolIndex head, PoolIndex index);
+  // Returns the group that the record at `index` belongs in, or 0.
+  PoolIndex find_group(IndexList<Group> groups, PoolIndex index) const;
+  void add_to_group(PoolIndex head, PoolIndex index);
+  // Does nothing if the name has no groups.
+  void remove_from_group(PoolIndex head, PoolIndex index);
 
   MemberId owner_;
   bool is_exact_;
   Pool<Record> records_;
   NameStore names_;
   RangeStore ranges_;
+  IntervalForest forest_{ranges_};
+  Pool<Group> groups_;
+  SparseArray<PoolIndex> first_groups_;     // By head. 0 only if the name has no other record.
   SegmentedIndex heads_;                    // By name hash.
   SegmentedIndex followers_;                // By get_follower_hash().
   std::vector<std::uint32_t> generations_;  // By shard. Empty until the first reset.

@@ -14,6 +14,9 @@ constexpr Duration kHandoverRetryDelay = std::chrono::milliseconds(100);
 // slow network gets larger rounds, at no larger share of the engine's time.
 constexpr std::uint32_t kSelectionsPerSlice = 16;
 constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500);
+// A resource with this many slices of locks is oversized, and a round that has as many is full. By
+// default these are 65,536 locks.
+constexpr std::uint32_t kMaxLockSliceCount = 64;
 
 }  // namespace
 
@@ -48,6 +51,7 @@ void HandoverSender::allow_rounds() {
                                                     : Phase::scanning_displaced;
     displaced_cursor_ = 0;
     has_kept_resource_ = false;
+    oversized_count_ = 0;
     retry_time_ = context_.now;
   }
 }
@@ -96,11 +100,12 @@ void HandoverSender::select_resources() {
       context_.get_background_slice_size() *
       std::max<std::int64_t>(1, longest_round_trip_ / kRoundTripPerBackgroundSlice);
   const auto is_full = [&] {
-    return selected_count_ >=
-           std::min<std::int64_t>(max_count,
-                                  slice_size * std::max(1, std::popcount(selected_destinations_)));
+    return selected_lock_count_ >= kMaxLockSliceCount * context_.slice_size ||
+           selected_count_ >=
+               std::min<std::int64_t>(
+                   max_count, slice_size * std::max(1, std::popcount(selected_destinations_)));
   };
-  selected_count_ = selected_destinations_ = 0;
+  selected_lock_count_ = selected_count_ = selected_destinations_ = 0;
   for (std::uint32_t count = 0; count < kSelectionsPerSlice && !is_full(); ++count) {
     if (phase_ == Phase::scanning_all) {
       ++progress_;
@@ -135,7 +140,19 @@ void HandoverSender::select_resource(PoolIndex resource) {
     return;
   }
   resources_.mark_displaced(resource);
-  if (master_.can_move_resource(resource, awaited_nodes_)) {
+  const std::uint32_t max_lock_count = kMaxLockSliceCount * context_.slice_size;
+  const bool is_round_full = selected_lock_count_ >= max_lock_count;
+  const std::uint32_t lock_count =
+      is_round_full ? 0
+                    : master_.get_queues().count_locks(resources_[resource].queues, max_lock_count);
+  // A takeover could lose the value block.
+  const bool must_move =
+      is_retiring() && master_.get_queues().get_value(resources_[resource].queues) != 0;
+  if (lock_count == max_lock_count && !must_move) {
+    oversized_count_ += phase_ == Phase::scanning_displaced ? 1 : 0;
+    register_resource(resource, destination);
+  } else if (!is_round_full && master_.can_move_resource(resource, awaited_nodes_)) {
+    selected_lock_count_ += lock_count;
     resources_[resource].is_sealed = true;
     sealed_resources_.push_back({resource, destination});
   } else if (phase_ == Phase::scanning_displaced) {
@@ -143,9 +160,13 @@ void HandoverSender::select_resource(PoolIndex resource) {
   }
 }
 
-// The scan of the displaced resources that ends in one epoch has registered all that remain.
 void HandoverSender::keep_resource(PoolIndex resource, NodeId destination) {
   has_kept_resource_ = true;
+  register_resource(resource, destination);
+}
+
+// The scan of the displaced resources that ends in one epoch has registered all that remain.
+void HandoverSender::register_resource(PoolIndex resource, NodeId destination) {
   const HashedName name = resources_.get_name(resource);
   if (phase_ == Phase::scanning_displaced && held_shards_.test(get_shard(name))) {
     context_.outbox.send(destination, RegisterMessage{context_.view.epoch, name.bytes,
@@ -155,8 +176,10 @@ void HandoverSender::keep_resource(PoolIndex resource, NodeId destination) {
 
 void HandoverSender::finish_scan() {
   send_shards(std::exchange(held_shards_, {}), true);
+  const std::uint32_t oversized_count = std::exchange(oversized_count_, 0);
   if (std::exchange(has_kept_resource_, false) ||
-      (is_retiring() && resources_.get_records().get_size() != 0)) {
+      (is_retiring() ? resources_.get_records().get_size() > oversized_count
+                     : oversized_count != 0)) {
     displaced_cursor_ = 0;
     retry_time_ = context_.now + kHandoverRetryDelay;
   } else if (is_retiring()) {

@@ -15,6 +15,10 @@ namespace interlock {
 // operation has changed meanwhile. The others stay sealed for the next round. A round lasts as long
 // as a request to the slowest owner, so the handover slows down as the load rises.
 //
+// A resource moves in one step, so one with too many locks is *oversized*, and stays. If this node
+// then retires, the directory node takes the resource over, which works in slices. The exception is
+// a retiring node's resource with a valid value block.
+//
 // Invariants:
 //   1. A resource is transferred only while no message about its locks is in flight.
 //   2. Each suspended lock gets a RebindMessage or a ResumeMessage, unless one of its two masters
@@ -40,7 +44,8 @@ class HandoverSender {
   MonotonicTime get_next_deadline() const;
   void run_timers();
 
-  // Whether this node is retiring and masters nothing, and the directory nodes know that.
+  // Whether this node is retiring and masters only oversized resources, and the directory nodes
+  // know that.
   bool is_retired() const { return phase_ == Phase::retired; }
   bool is_scanning_all() const { return phase_ == Phase::scanning_all; }
   // Rises with each slice of a scan that is not a retry, and with each transfer.
@@ -78,6 +83,7 @@ class HandoverSender {
   void select_resources();
   void select_resource(PoolIndex resource);
   void keep_resource(PoolIndex resource, NodeId destination);
+  void register_resource(PoolIndex resource, NodeId destination);
   void finish_scan();
   void begin_round();
   void send_suspension(Link link, const SuspendMessage& message);
@@ -98,13 +104,15 @@ class HandoverSender {
   ShardSet held_shards_;  // This node is a predecessor in these.
   ScanCursor resource_cursor_;
   ScanCursor displaced_cursor_;
-  bool has_kept_resource_ = false;  // In the current scan of the displaced resources.
+  bool has_kept_resource_ = false;     // In the current scan of the displaced resources.
+  std::uint32_t oversized_count_ = 0;  // In the same scan. These do not count as kept.
   MonotonicTime retry_time_;
   std::uint64_t progress_ = 0;
 
   std::vector<SealedResource> sealed_resources_;
   std::vector<SuspendedLock> suspended_locks_;
-  // These two describe the latest selection, which includes erased resources.
+  // These three describe the latest selection, which includes erased resources.
+  std::uint32_t selected_lock_count_ = 0;
   std::uint32_t selected_count_ = 0;
   NodeMask selected_destinations_ = 0;
   std::vector<Link> destination_links_;

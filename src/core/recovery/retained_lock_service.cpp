@@ -1,7 +1,6 @@
 #include "recovery/retained_lock_service.hpp"
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 
 #include "protocol/reserved_names.hpp"
@@ -80,41 +79,51 @@ void RetainedLockService::check_requests() {
     const auto [entry, is_new] = blockages.try_emplace(resource);
     return is_new ? entry->second = find_blockage(resource) : entry->second;
   };
+  const auto has_ranges = [this](PoolIndex resource) {
+    return queues_.has_ranges(resources_[resource].queues);
+  };
   const auto check_request = [&](PoolIndex index) {
     const PendingRequest& pending = queues_.get_requests()[index];
     const MasterLock& record = queues_.get_lock(pending.lock);
-    if (!pending.request.has_flag(kFailIfRetained) ||
-        (record.held_mode && is_at_least(*record.held_mode, pending.request.mode))) {
+    if (!can_fail_request(pending.lock)) {
       return;
     }
-    const bool has_ranges = queues_.has_ranges(resources_[record.resource].queues);
-    const Blockage blockage = has_ranges ? Blockage() : get_blockage(record.resource);
+    if (has_ranges(record.resource)) {
+      if (scanned_range_resources_.insert(record.resource).second) {
+        check_range_requests(record.resource);
+      }
+      return;
+    }
+    const Blockage blockage = get_blockage(record.resource);
     // A deferred request may still be granted, and is checked again if it is queued.
     const bool is_behind_blocked_request =
         pending.sequence != 0 &&
         (record.held_mode ? blockage.conversion_sequence < pending.sequence
                           : blockage.conversion_sequence != UINT64_MAX ||
                                 blockage.waiter_sequence < pending.sequence);
-    if (has_ranges ? is_range_blocked(pending.lock)
-                   : is_behind_blocked_request ||
-                         (blockage.modes & get_mode_bit(pending.request.mode)) != 0) {
-      master_.get_witness_link().send_to_owner(
-          record.owner, record.resource, RetainedLockConflict{record.id, pending.request.attempt});
+    if (is_behind_blocked_request || (blockage.modes & get_mode_bit(pending.request.mode)) != 0) {
+      report_conflict(pending.lock);
     }
   };
+  std::set<PoolIndex> range_resources;
   for (const PoolIndex lock : std::exchange(master_.get_fail_fast_locks(), {})) {
     if (!queues_.get_locks().contains(lock) || queues_.get_lock(lock).request == 0) {
       continue;
     }
     const MasterLock& record = queues_.get_lock(lock);
+    if (has_ranges(record.resource)) {
+      range_resources.insert(record.resource);
+      continue;
+    }
     check_request(record.request);
     // The first conversion that waits for the recovery goes ahead of every new request.
-    if (record.held_mode && (queues_.has_ranges(resources_[record.resource].queues)
-                                 ? is_range_blocked(lock)
-                                 : queues_.get_requests()[record.request].sequence ==
-                                       get_blockage(record.resource).conversion_sequence)) {
+    if (record.held_mode && queues_.get_requests()[record.request].sequence ==
+                                get_blockage(record.resource).conversion_sequence) {
       queues_.visit_waiters(resources_[record.resource].queues, check_request);
     }
+  }
+  for (const PoolIndex resource : range_resources) {
+    check_range_requests(resource);
   }
   if (!request_cursor_ &&
       std::exchange(checked_version_, reports_.get_version()) != reports_.get_version()) {
@@ -123,7 +132,44 @@ void RetainedLockService::check_requests() {
   if (request_cursor_) {
     request_cursor_ =
         queues_.get_requests().scan(*request_cursor_, context_.slice_size, check_request);
+    if (!request_cursor_) {
+      scanned_range_resources_.clear();
+    }
   }
+}
+
+void RetainedLockService::check_range_requests(PoolIndex resource_index) {
+  const Resource& resource = resources_[resource_index];
+  const auto check_lock = [this](PoolIndex lock) {
+    if (can_fail_request(lock)) {
+      report_conflict(lock);
+    }
+  };
+  if (may_lack_retained_lock(resource)) {
+    queues_.visit_locks(resource.queues, check_lock);
+    return;
+  }
+  std::ranges::for_each(
+      queues_.find_blocked_requests(
+          resource.queues, std::bind_front(&RetainedLockService::is_awaiting_recovery, this)),
+      check_lock);
+}
+
+bool RetainedLockService::can_fail_request(PoolIndex lock) const {
+  const MasterLock& record = queues_.get_lock(lock);
+  if (record.request == 0) {
+    return false;
+  }
+  const ModeRequest request = queues_.get_requests()[record.request].request;
+  return request.has_flag(kFailIfRetained) &&
+         (!record.held_mode || !is_at_least(*record.held_mode, request.mode));
+}
+
+void RetainedLockService::report_conflict(PoolIndex lock) {
+  const MasterLock& record = queues_.get_lock(lock);
+  master_.get_witness_link().send_to_owner(
+      record.owner, record.resource,
+      RetainedLockConflict{record.id, queues_.get_requests()[record.request].request.attempt});
 }
 
 bool RetainedLockService::may_lack_retained_lock(const Resource& resource) const {
@@ -142,32 +188,6 @@ bool RetainedLockService::is_awaiting_recovery(const MasterLock& holder) const {
   const std::vector<Departure>& departures = context_.view.departures;
   const auto departure = std::ranges::find(departures, holder.owner, &Departure::member);
   return departure != departures.end() && departure->needs_recovery;
-}
-
-bool RetainedLockService::is_range_blocked(PoolIndex lock) const {
-  const Resource& resource = resources_[queues_.get_lock(lock).resource];
-  if (may_lack_retained_lock(resource)) {
-    return true;
-  }
-  std::vector<PoolIndex> unvisited_locks{lock};
-  boost::unordered_flat_set<PoolIndex> seen_locks;
-  while (!unvisited_locks.empty()) {
-    const PoolIndex waiter = unvisited_locks.back();
-    unvisited_locks.pop_back();
-    const Mode mode = queues_.get_requests()[queues_.get_lock(waiter).request].request.mode;
-    if (queues_.find_holder(resource.queues, queues_.get_range(waiter), get_conflict_mask(mode),
-                            std::bind_front(&RetainedLockService::is_awaiting_recovery, this))) {
-      return true;
-    }
-    if (queues_.is_queued(waiter)) {
-      queues_.visit_requests_ahead(resource.queues, waiter, [&](PoolIndex other) {
-        if (seen_locks.insert(other).second) {
-          unvisited_locks.push_back(other);
-        }
-      });
-    }
-  }
-  return false;
 }
 
 RetainedLockService::Blockage RetainedLockService::find_blockage(PoolIndex resource_index) const {

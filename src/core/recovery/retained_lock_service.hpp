@@ -43,9 +43,10 @@ class RetainedLockService {
   bool may_lack_retained_lock(const Resource& resource) const;
   bool is_awaiting_recovery(const MasterLock& holder) const;
   Blockage find_blockage(PoolIndex resource) const;
-  // For a resource with ranges: whether the request of `lock`, or one that it is behind, is
-  // blocked.
-  bool is_range_blocked(PoolIndex lock) const;
+  // For a resource with ranges, all of whose requests it checks.
+  void check_range_requests(PoolIndex resource);
+  bool can_fail_request(PoolIndex lock) const;
+  void report_conflict(PoolIndex lock);
 
   NodeContext& context_;
   Master& master_;
@@ -58,6 +59,7 @@ class RetainedLockService {
   std::uint64_t checked_version_ =
       0;  // Of `reports_`, at the start of the latest scan of requests.
   ScanCursor request_cursor_;
+  std::set<PoolIndex> scanned_range_resources_;  // Of that scan.
 };
 
 }  // namespace interlock

@@ -52,6 +52,39 @@ TEST_F(RangeLockTest, PausedMasterDelaysOnlyOverlappingRequests) {
   EXPECT_FALSE(request_range(2, 2, 4).outcome);
 }
 
+TEST_F(RangeLockTest, QueuedRequestOfPausedMasterDelaysOnlyOverlappingWaiters) {
+  ClientLock& overlapping_holder = request_range(1, 0, 3);
+  ClientLock& disjoint_holder = request_range(1, 6, 9);
+  request_range(kFailingNode, 0, 3, Mode::CR);
+  const ClientLock& overlapping_waiter = request_range(2, 0, 3, Mode::CR);
+  const ClientLock& disjoint_waiter = request_range(2, 6, 9);
+  pause_and_demote_node(250ms);
+
+  client_.release_lock(overlapping_holder);
+  client_.release_lock(disjoint_holder);
+  cluster_.run_for(10ms);
+  EXPECT_FALSE(overlapping_waiter.outcome);
+  EXPECT_EQ(disjoint_waiter.outcome, StatusCode::ok);
+}
+
+TEST_F(RangeLockTest, LongRecoveryRefusesOnlyRequestsThatWaitForIt) {
+  request_range(kFailingNode, 0, 2);
+  const MemberId failed_member = crash_node();
+  cluster_.run_for(9s);
+  ClientLock& holder = request_range(1, 7, 9);
+  const ClientLock& overlapping_waiter = request_range(2, 1, 4);
+  const ClientLock& indirect_waiter = request_range(2, 3, 5);
+  const ClientLock& disjoint_waiter = request_range(2, 7, 9);
+  cluster_.run_for(2s);
+
+  EXPECT_EQ(overlapping_waiter.outcome, StatusCode::retryable);
+  EXPECT_EQ(indirect_waiter.outcome, StatusCode::retryable);
+  EXPECT_FALSE(disjoint_waiter.outcome);
+  client_.release_lock(holder);
+  EXPECT_EQ(cluster_.wait_for_outcome(disjoint_waiter), StatusCode::ok);
+  recover_member(failed_member);
+}
+
 TEST_F(RangeLockTest, HandoverKeepsOrderAmongOverlappingWaiters) {
   ClientLock& holder = request_range(0, 0, 3);
   ClientLock& first_waiter = request_range(1, 2, 5);

@@ -56,6 +56,7 @@ class StepSizeTest : public testing::TestWithParam<bool>, private ClusterObserve
   }
 
   SimulatedCluster cluster_{{.node_count = 4, .engine = {.slice_size = 16}}};
+  std::size_t max_step_byte_count_ = 0;
 
  private:
   void handle_event(NodeId /*node*/, const EngineEvent& event) override {
@@ -66,7 +67,6 @@ class StepSizeTest : public testing::TestWithParam<bool>, private ClusterObserve
   }
 
   std::int64_t grant_count_ = 0;
-  std::size_t max_step_byte_count_ = 0;
 };
 
 TEST_P(StepSizeTest, TakeoverRestoresLocksInSlices) {
@@ -74,7 +74,7 @@ TEST_P(StepSizeTest, TakeoverRestoresLocksInSlices) {
   request_range(0, kRangeCount);
   wait_for_grants(kRangeCount + 1);
   wait_until([this] { return cluster_.is_converged(); });
-  verify_step_size("NODE-50");
+  EXPECT_LE(max_step_byte_count_, kMaxStepByteCount);
 }
 
 TEST_P(StepSizeTest, HandoverMovesLocksInSlices) {
@@ -84,7 +84,7 @@ TEST_P(StepSizeTest, HandoverMovesLocksInSlices) {
   };
   EXPECT_TRUE(cluster_.call_engine(kMaster, begin_handover).is_ok());
   wait_until([this] { return !cluster_.get_engine(kMaster).get_handover_progress(); });
-  verify_step_size("NODE-50");
+  EXPECT_LE(max_step_byte_count_, kMaxStepByteCount);
 }
 
 TEST_P(StepSizeTest, QueryVisitsHoldersInSlices) {
@@ -100,6 +100,102 @@ TEST_P(StepSizeTest, QueryVisitsHoldersInSlices) {
 }
 
 INSTANTIATE_TEST_SUITE_P(OnOneResource, StepSizeTest, testing::Bool());
+
+// The largest output of one step, with thousands of requests in one queue, sequence or node.
+class RequestStepSizeTest : public testing::Test, private ClusterObserver {
+ protected:
+  static constexpr int kRequestCount = 8192;
+  static constexpr std::uint32_t kSliceSize = 16;
+
+  RequestStepSizeTest() {
+    cluster_.add_observer(*this);
+    cluster_.start_cluster();
+  }
+
+  LockId request_lock(NodeId node, std::string_view name) {
+    return *cluster_.call_engine(node, [&](Engine& engine) {
+      return engine.request_lock({.name = name, .mode = Mode::EX, .target = {.queue = 1}});
+    });
+  }
+  void wait_for_events(EventType type, int count) {
+    EXPECT_TRUE(
+        cluster_.get_scheduler().run_until([&] { return event_counts_[type] == count; }, 10s));
+  }
+  // Node 0 holds `name`, and node 1 waits for it.
+  void fill_queue(std::string_view name) {
+    request_lock(0, name);
+    wait_for_events(EventType::granted, 1);
+    for (int index = 0; index < kRequestCount; ++index) {
+      request_lock(1, name);
+    }
+    wait_for_events(EventType::queued, kRequestCount);
+    max_step_byte_count_ = 0;
+  }
+
+  SimulatedCluster cluster_{{.node_count = 4, .engine = {.slice_size = kSliceSize}}};
+  std::map<EventType, int> event_counts_;
+  std::size_t max_step_byte_count_ = 0;
+
+ private:
+  void handle_event(NodeId /*node*/, const EngineEvent& event) override {
+    ++event_counts_[event.event.type];
+  }
+  void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view bytes) override {
+    max_step_byte_count_ = std::max(max_step_byte_count_, bytes.size());
+  }
+};
+
+TEST_F(RequestStepSizeTest, LeaveMovesLongQueueInSlices) {
+  fill_queue("@2/table");
+  const auto call_master = [this](void (Engine::*method)()) {
+    EXPECT_TRUE(cluster_.call_engine(2, [&](Engine& engine) { return (engine.*method)(), true; }));
+  };
+  call_master(&Engine::begin_handover);
+  ASSERT_TRUE(cluster_.get_scheduler().run_until(
+      [this] { return !cluster_.get_engine(2).get_handover_progress(); }, 10s));
+  call_master(&Engine::leave);
+  cluster_.get_scheduler().run_for(2s);
+
+  std::uint64_t lock_count = 0;
+  for (const NodeId node : {0, 1, 3}) {
+    lock_count += cluster_.get_engine(node).get_statistics().mastered_lock_count;
+  }
+  EXPECT_EQ(lock_count, kRequestCount + 1);
+  EXPECT_EQ(event_counts_[EventType::failed], 0);
+  EXPECT_LE(max_step_byte_count_, 4 * kRequestCount);
+}
+
+TEST_F(RequestStepSizeTest, LeaveVisitsNoRequestOfStoppedClients) {
+  fill_queue("@2/table");
+  const std::size_t event_count = cluster_.call_engine(1, [](Engine& engine) {
+    engine.record_client_stop();
+    engine.leave();
+    return engine.get_events().size();
+  });
+  EXPECT_EQ(event_count, 0U);
+}
+
+TEST_F(RequestStepSizeTest, OperationsShareOneSliceOfFailedSequence) {
+  request_lock(0, "@2/row/0");
+  wait_for_events(EventType::granted, 1);
+  const std::size_t event_count = cluster_.call_engine(1, [](Engine& engine) {
+    std::vector<LockId> locks;
+    for (int index = 0; index < kRequestCount; ++index) {
+      const std::string name = fmt::format("@2/row/{}", index);
+      locks.push_back(*engine.request_lock(
+          {.name = name,
+           .mode = Mode::EX,
+           .target = {.queue = 1},
+           .predecessor = locks.empty() ? std::nullopt : std::optional(locks.back())}));
+    }
+    for (int count = 0; count < kRequestCount; ++count) {
+      static_cast<void>(engine.cancel_request(locks.front()));
+    }
+    return engine.get_events().size();
+  });
+  EXPECT_LE(event_count, 1 + kSliceSize);
+  wait_for_events(EventType::failed, kRequestCount);
+}
 
 // All requests arrive within one step, so no slice runs between them.
 TEST(DeferredRequestTest, BacklogShrinksWithEachFurtherRequest) {

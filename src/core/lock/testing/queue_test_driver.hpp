@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -95,6 +96,23 @@ class QueueTestDriver final : private QueueListener {
 
   // Lock numbers and blocked modes, since the last call.
   std::vector<std::pair<int, Mode>> take_notices() { return std::exchange(notices_, {}); }
+  // The numbers of the locks whose requests wait, directly or not, for the lock `number`.
+  std::set<int> find_blocked_requests(int number) const {
+    std::set<int> numbers;
+    for (const PoolIndex lock : queues_.find_blocked_requests(
+             heads_,
+             [&](const MasterLock& holder) { return holder.id == static_cast<LockId>(number); })) {
+      numbers.insert(static_cast<int>(queues_.get_lock(lock).id));
+    }
+    return numbers;
+  }
+  // Returns the first_waiter_sequence of each report since the last call, including the postponed.
+  std::vector<std::uint64_t> take_position_reports() {
+    queues_.report_positions(UINT32_MAX, [this](PoolIndex) -> const QueueHeads& { return heads_; });
+    return std::exchange(position_reports_, {});
+  }
+  bool has_ranges() const { return queues_.has_ranges(heads_); }
+  std::uint64_t get_visited_node_count() const { return queues_.get_visited_range_node_count(); }
   bool is_empty() const { return LockQueues::is_empty(heads_); }
   int get_conversion_deadlock_count() const { return conversion_deadlock_count_; }
   int get_provisional_grant_count() const { return provisional_grant_count_; }
@@ -135,7 +153,9 @@ class QueueTestDriver final : private QueueListener {
     }
     visit_modes(blocked_modes, [&](Mode mode) { handle_blocking(lock, mode); });
   }
-  void handle_queued(const PendingRequest& /*pending*/, std::uint64_t /*sequence*/) override {}
+  void handle_queued(const PendingRequest& /*pending*/, std::uint64_t sequence) override {
+    position_reports_.push_back(sequence);
+  }
   void handle_blocking(PoolIndex lock, Mode mode) override {
     notices_.emplace_back(static_cast<int>(queues_.get_lock(lock).id), mode);
   }
@@ -149,6 +169,7 @@ class QueueTestDriver final : private QueueListener {
   std::map<int, PoolIndex> locks_;
   std::vector<std::pair<PoolIndex, Mode>> provisional_grants_;
   std::vector<std::pair<int, Mode>> notices_;
+  std::vector<std::uint64_t> position_reports_;
   int conversion_deadlock_count_ = 0;
   int provisional_grant_count_ = 0;
 };
