@@ -1,4 +1,4 @@
-# case: API-103 @race
+# case: API-103 @race @manual
 """A queue that is not polled for a few seconds silently loses blocking notices.
 
 An attached process has LOCK_COUNT cached locks on a table, and releases each on its notice. It

@@ -1,5 +1,5 @@
-# case: LOCK-6 @race
-# case: LOCK-6 --same-name @race
+# case: LOCK-6
+# case: LOCK-6 --same-name
 """During a long recovery, each queued range request gets `retryable` after 0.5 s.
 
 Trigger: node 2 fails with an EX lock, and its recovery takes over 8 s. A session of node 0 then

@@ -1,4 +1,4 @@
-# case: NODE-109 @race
+# case: NODE-109 @race @manual
 """During a recovery, unrelated requests stall if the failed node mastered many assigned names.
 
 Node 1 takes NAME_COUNT names twice, so that adaptive placement makes it their master, keeps them

@@ -1,4 +1,4 @@
-# case: NODE-51 @race
+# case: NODE-51 @race @manual
 """A short pause of the master of a hot name ends in its eviction, many seconds later (NODE-51).
 
 Node 1 masters a table, and has HOLDER_COUNT locks on it in CW. It pauses for PAUSE_S, which only

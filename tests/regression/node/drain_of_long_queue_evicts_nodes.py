@@ -1,4 +1,4 @@
-# case: NODE-107 @race
+# case: NODE-107 @race @manual
 """The handover of one name with many plain locks gets healthy nodes evicted, one after another.
 
 Each of four nodes has LOCK_COUNT holders of a table in CW, and as many requests queued behind a

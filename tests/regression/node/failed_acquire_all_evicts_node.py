@@ -1,4 +1,4 @@
-# case: NODE-105 @race
+# case: NODE-105
 """The timeout of one large `acquire_all` gets its healthy node evicted.
 
 A transaction on node 1 calls `acquire_all` for NAME_COUNT names. Another node holds the first name,

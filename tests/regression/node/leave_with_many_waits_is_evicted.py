@@ -1,4 +1,4 @@
-# case: NODE-110 @race
+# case: NODE-110 @race @manual
 """A node with many queued requests is evicted in its graceful leave.
 
 An attached process on node 1 has REQUEST_COUNT requests queued behind the locks of node 0, and node

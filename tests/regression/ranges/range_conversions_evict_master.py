@@ -1,4 +1,4 @@
-# case: RANGE-2 @race
+# case: RANGE-2
 """Range conversions ahead of range waiters cost cubic time, and get healthy nodes evicted.
 
 Trigger, without any fault: a scan holds PR on 1,500 keys of one name. 1,500 locks hold one key each

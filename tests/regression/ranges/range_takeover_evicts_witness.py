@@ -1,4 +1,4 @@
-# case: RANGE-4 @race
+# case: RANGE-4
 """A short pause of a master with many ranges of its own gets its healthy successor evicted.
 
 Trigger: node 3 masters a name, and holds 100,000 ranges of it. It pauses for 0.4 s, well below

@@ -1,4 +1,4 @@
-# case: RANGE-1 @race
+# case: RANGE-1
 """Any node's failure gets the master of many `fail_if_retained` range waiters evicted.
 
 Trigger: 2,500 PR requests with FAILRETAINED wait for the keys [0, 10) behind a healthy writer. Node

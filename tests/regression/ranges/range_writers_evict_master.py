@@ -1,4 +1,4 @@
-# case: RANGE-3 @race
+# case: RANGE-3
 """Each queued range request visits every holder that it overlaps, which gets the master evicted.
 
 Trigger, without any fault: 100,000 locks hold one key each of one name in PR. 4,000 EX requests for
