@@ -7,12 +7,15 @@ import collections
 import concurrent.futures
 import contextlib
 import itertools
+import json
+import re
 import signal
+import subprocess
 import threading
 import time
 
 import pytest
-from local_ceph import MONITOR_NAMES, OSD_NAMES
+from local_ceph import MONITOR_NAMES, OSD_NAMES, POOL_NAME
 
 from support.cluster import pause_process
 from support.rbd_cluster import provide_ceph, start_rbd_cluster  # noqa: F401
@@ -24,6 +27,7 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.release_only
 
 OBJECT_SIZE = 4 << 20
+FIRST_DATA_OBJECT_INDEX = 577
 OBJECT_COUNT = 24  # So each OSD is the primary of several.
 BOOKING_SIZE = 16
 MAX_STALLS_S = {"kill": 1.0, "pause": 5.0}
@@ -174,3 +178,25 @@ def test_locks_are_granted_while_all_data_io_stalls(ceph):
             assert not writer.has_input()
         assert writer.read_reply() == "OK"
     ceph.wait_for_redundancy()
+
+
+def test_reads_that_wait_for_one_osd_delay_no_others(ceph):
+    with start_rbd_cluster(ceph, 1) as cluster:
+        name = re.search(r'^rbd_image = "(.*)"$', cluster.config_file.read_text(), re.M)[1]
+        prefix = json.loads(subprocess.check_output(
+            ["rbd", "--conf", ceph.config_file, "info", "--format", "json", f"{POOL_NAME}/{name}"]
+        ))["block_name_prefix"]
+        offsets = {ceph.run_command("osd map", pool=POOL_NAME, object=(
+            f"{prefix}.{FIRST_DATA_OBJECT_INDEX + index:016x}"))["acting_primary"]:
+            index * OBJECT_SIZE for index in range(64)}
+        clients = [cluster.connect(0) for _ in range(40)]  # Their reads exceed librados' 100 MiB.
+        ceph.run_command("osd set", key="nodown")
+        try:
+            with inject_daemon_fault(ceph, "pause", "osd.0"):
+                for client in clients:
+                    client.send_command("DISK.READ", offsets[0], OBJECT_SIZE)
+                time.sleep(1)
+                assert cluster.connect(0).run_command("DISK.READ", offsets[1], 1) == b"\0"
+        finally:
+            ceph.run_command("osd unset", key="nodown")
+        assert all(client.read_reply() == bytes(OBJECT_SIZE) for client in clients)

@@ -144,6 +144,16 @@ def test_status_reports_lost_redundancy(ceph):
         wait_until(lambda: list_problems() == [], "the cluster is healthy again")
 
 
+def test_status_reports_paused_io(ceph):
+    with start_rbd_cluster(ceph, 1) as cluster:
+        ceph.run_command("osd pause")
+        try:
+            wait_until(lambda: "pausewr" in cluster.run_operator("status", status=None).stdout,
+                       "status reports the flag")
+        finally:
+            ceph.run_command("osd unpause")
+
+
 @contextlib.contextmanager
 def write_ordered_counters(cluster):
     """Node 0 writes each number into the first object, and then node 1 into the second."""

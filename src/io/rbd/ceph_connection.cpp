@@ -61,6 +61,10 @@ CephConnection::CephConnection(const DiskConfig& config, Duration monitor_timeou
   set_option("client_mount_timeout", seconds);
   set_option("rados_mon_op_timeout", seconds);
   set_option("rados_osd_op_timeout", "0");
+  // At these limits, operations on one stalled placement group would block those on all others,
+  // including a fence. Zero removes them; the devices have limits of their own.
+  set_option("objecter_inflight_ops", "0");
+  set_option("objecter_inflight_op_bytes", "0");
   set_option("rbd_cache", "false");
   set_option("rbd_non_blocking_aio", "true");
   set_option("rbd_read_from_replica_policy", "default");

@@ -102,8 +102,10 @@ class RbdModule final : public Module {
     const nlohmann::json health = connection.run_monitor_command("health");
     std::vector<std::string> messages;
     for (const auto& [code, check] : health.at("checks").items()) {
-      if (std::ranges::count(kReportedChecks, code) != 0) {
-        messages.push_back(check.at("summary").at("message"));
+      const std::string message = check.at("summary").at("message");
+      if (std::ranges::count(kReportedChecks, code) != 0 ||
+          (code == "OSDMAP_FLAGS" && message.find("pause") != std::string::npos)) {
+        messages.push_back(message);
       }
     }
     return messages;
