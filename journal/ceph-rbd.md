@@ -38,6 +38,11 @@ OSDs down. Ceph's own detection, tuned, meets the 5 s target.
 With the image file, a node whose data connection fails stops renewing its lease. librbd cannot tell an unreachable OSD from one that Ceph is about to
 replace, and all nodes would lose their leases in each stall. So `is_stalled()` is always false. The cost: a node that alone is cut off from Ceph keeps its locks until an operator evicts it.
 
+## No limit on operations in flight
+
+librados blocks a client at 1,024 operations or 100 MiB in flight. With one paused OSD, 40 reads of 4 MiB so blocked a read from another OSD, and would have blocked a fence.
+The nodes remove both limits. Their own bound is 65,536 operations for each area.
+
 ## Snapshots
 
 [Snapshots of one instant](ceph-snapshots.md) has the protocol. The output of `backup` is an ordinary backup, so there is one format.

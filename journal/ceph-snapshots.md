@@ -26,6 +26,16 @@ listed the snapshot. So all were idle when the snapshot was created, and each la
 | A node that joins later | It registers only once its handle has the newest snapshot of a handle that it opened after its join. |
 | A joiner of 0.5.0, which lacks that check | Until `upgrade finalize`, any join during the copy fails the backup before its last bytes. |
 
+## Check
+
+`tests/regression/ceph/rbd_backups_under_packet_loss.py` restores each backup onto an image file, and compares its data and prepared locks. Three nodes
+wrote, and one lost 5 to 30% of the packets from one OSD, on four CPUs of a busy host.
+
+| Release | Backups | One instant | Mixed | Failed |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 25 | 24 | 1 | 0 |
+| With this protocol | 200 | 200 | 0 | 0 |
+
 ## Costs
 
 - A backup needs every member. After a crash of all nodes, they must be started or evicted first.
