@@ -384,6 +384,14 @@ def test_unsupported_pragma_is_refused(connect, pragma):
         connect().execute(f"PRAGMA {pragma}")
 
 
+@pytest.mark.parametrize("parameter", ["lockspace=sales", "cache_size=200", "Concurrent=1"])
+def test_uri_parameter_that_resembles_a_known_one_is_refused(connect, parameter, capfd):
+    with pytest.raises(sqlite3.OperationalError, match="unable to open"):
+        connect(parameters=f"&{parameter}")
+    assert f'"{parameter.split("=")[0]}" is unknown' in capfd.readouterr().err
+    assert query_value(connect(parameters="&cache=private&application=kiosk"), "SELECT 1") == 1
+
+
 def test_synchronous_off_still_commits(connect):
     connect(0).executescript("PRAGMA synchronous=OFF; CREATE TABLE t AS SELECT 1")
     assert query_value(connect(1), "SELECT * FROM t") == 1

@@ -454,6 +454,8 @@ class INTERLOCK_API Node {
   Incarnation get_incarnation() const;
   Membership get_membership() const;
   Statistics get_statistics() const;
+  // Lets a cache of locks leave room for requests that need theirs.
+  Result<LockUsage> get_lock_usage() const;
 
   // Refuses new transactions, gives running ones leave_grace_period_ms to end, and drains the disk
   // writes. If locks remain, waits out the lease and gives them up. Then leaves the cluster. If the

@@ -50,7 +50,8 @@ enum class StatusCode : std::uint8_t {
   fenced,            // This incarnation is no longer a member, and all its locks are lost.
   invalid_argument,  // Bad input. Nothing was changed.
   io_error,          // The disk or the operating system reported an error.
-  // A down-conversion with `acknowledge` has lowered the mode, but may not be visible yet.
+  // A down-conversion with `acknowledge` has lowered the mode, or such a release with
+  // `release_data` has ended the lock, but that may not be visible yet.
   unacknowledged,
   // The feature needs a later version than the cluster or the node has. Nothing was changed.
   unsupported,
@@ -251,8 +252,15 @@ struct ReleaseOptions {
   bool invalidate_value = false;
   // Leave each persistent lock in force as an orphan, instead of releasing it.
   bool orphan = false;
-  // For the release of one lock in PW or EX. If the call fails, the lock is still held.
+  // For the release of one lock in PW or EX. If the call fails, the lock is still held. A blocking
+  // call with `acknowledge` that has released it, but has no answer in time, is `unacknowledged`.
   const ReleaseData* release_data = nullptr;
+};
+
+// The locks of one lockspace on one node, which refuses new ones at `max_lock_count`.
+struct LockUsage {
+  std::uint64_t lock_count = 0;
+  std::uint64_t max_lock_count = 0;
 };
 
 // One run of a node, from its join to its eviction or leave.

@@ -44,6 +44,7 @@ GrantData* convert_grant_data(interlock_grant_data* data) {
   std::copy_n(bytes + kValueOffset, kOutputSize, outputs.begin());
   auto* const grant_data = new (bytes + kGrantDataOffset) GrantData{buffer};
   std::ranges::copy(outputs, bytes + kValueOffset);
+  std::fill(bytes + sizeof(*data), bytes + data->size, std::byte{0});  // A later header's outputs.
   return grant_data;
 }
 

@@ -194,8 +194,12 @@ interlock_status interlock_queue_poll(interlock_queue* queue, interlock_event* e
     check_struct_size(event_size);
     std::size_t& count = require_pointer(event_count, "event_count") = 0;
     using std::chrono::nanoseconds;
-    count = poll_events(unwrap(queue), make_buffer(events, event_size * capacity), event_size,
-                        timeout_ns < 0 ? nanoseconds::max() : nanoseconds(timeout_ns));
+    const nanoseconds timeout = timeout_ns < 0 ? nanoseconds::max() : nanoseconds(timeout_ns);
+    CompletionQueue& source = unwrap(queue);
+    const Status status = check_node_exists(*queue);
+    count = poll_events(source, make_buffer(events, event_size * capacity), event_size,
+                        status.is_ok() ? timeout : nanoseconds());
+    return count != 0 ? Status() : status;
   });
 }
 

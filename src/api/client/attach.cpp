@@ -138,7 +138,9 @@ Result<std::shared_ptr<Client>> receive_attach_reply(posix::FileDescriptor socke
   const std::uint64_t node_process_key = get_node_process_key(socket.get(), socket_path);
   std::shared_ptr<Client> client = Client::create(
       std::move(page), std::move(channel), std::move(socket), clock_offset, node_process_key);
-  client->get_session();
+  client->get_session()->submit_operation({.type = OperationType::refill_ring,
+                                           .argument = kSessionPort,
+                                           .size = get_process_state().token});
   return client;
 }
 

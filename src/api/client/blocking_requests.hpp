@@ -35,7 +35,16 @@ Status run_release(Client& client, const ReleaseOptions& options, Release&& rele
   }
   const Result<bool> is_submitted = release(session, operation);
   INTERLOCK_RETURN_IF_ERROR(is_submitted.get_status());
-  return options.acknowledge && *is_submitted ? session.wait_for_outcome() : Status();
+  if (!options.acknowledge || !*is_submitted) {
+    return {};
+  }
+  Status status = session.wait_for_outcome();
+  // With release_data, `retryable` tells the caller that it still holds the lock.
+  if (options.release_data != nullptr && status.get_code() == StatusCode::retryable) [[unlikely]] {
+    return {StatusCode::unacknowledged,
+            "the lock is released, but that may not be visible yet: " + status.get_message()};
+  }
+  return status;
 }
 
 }  // namespace interlock::detail

@@ -129,10 +129,14 @@ class Client : public std::enable_shared_from_this<Client> {
   int get_socket() const { return socket_.get(); }
   // The queues whose exported descriptors contain that socket.
   std::atomic<int>& get_socket_watcher_count() { return socket_watcher_count_; }
-  // The asynchronous writes whose completion the application has not seen.
   void allow_owner_writes() { allows_owner_writes_ = true; }
   bool allows_owner_writes() const { return allows_owner_writes_; }
-  std::atomic<std::uint64_t>& get_write_count() { return write_count_; }
+  // The asynchronous writes of this process whose completion the application has not seen.
+  std::atomic<std::uint64_t>& get_write_count() { return process_state_.write_count; }
+  // Whether another client may have one of them.
+  bool may_have_sibling_writes() const {
+    return process_state_.issuer_count > 1 && process_state_.write_count != 0;
+  }
 
   // Returns the calling thread's session, which lasts as long as this client. Throws
   // std::bad_alloc.
@@ -215,6 +219,7 @@ class Client : public std::enable_shared_from_this<Client> {
   bool has_node_timed_out() const;
 
   const posix::ProcessIdentity process_;
+  ProcessState& process_state_ = get_process_state();
   const std::shared_ptr<const posix::MemoryMapping> page_mapping_;
   const std::shared_ptr<ClientChannel> channel_;
   const posix::FileDescriptor socket_;
@@ -234,9 +239,8 @@ class Client : public std::enable_shared_from_this<Client> {
   DiskBlockPool disk_blocks_;
   DataSlotPool data_slots_{*this};
   CommitNumberIssuer commit_numbers_;
-  alignas(kCacheLineSize) std::atomic<std::uint64_t> write_count_ = 0;
+  alignas(kCacheLineSize) std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
   std::atomic<bool> allows_owner_writes_ = false;
-  std::atomic<std::uint64_t> last_descriptor_tag_ = 0;
   std::atomic<int> socket_watcher_count_ = 0;
 };
 

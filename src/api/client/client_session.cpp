@@ -101,6 +101,9 @@ void ClientSession::write_operation(Operation operation, std::string_view payloa
   if (operation.port != 0 || operation.has_flag(kReplyFlag)) {
     call_ticket_ = operation.ticket;
   }
+  if (operation.may_end_mode() && client_.may_have_sibling_writes()) [[unlikely]] {
+    operation.set_flag(kSiblingWritesFlag);
+  }
   operation.payload_size = payload.size();
   writer_.write_operation(operation, payload);
   header.ready_blocks[block_index_ / 64] |= std::uint64_t{1} << block_index_ % 64;

@@ -1,39 +1,9 @@
 #include "client/commit_number_issuer.hpp"
 
-#include <memory>
-#include <mutex>
-#include <vector>
-
-#include "posix/fork.hpp"
 #include "protocol/fencing_clock.hpp"
 
 namespace interlock::detail {
-
-// The issuers of one process.
-struct IssuerList {
-  posix::ProcessIdentity process;
-  IssuerList* parent_list = nullptr;  // It stays reachable, and is never used.
-  std::atomic<std::size_t> issuer_count = 0;
-  std::mutex mutex;
-  std::vector<CommitNumberIssuer*> issuers;
-};
-
 namespace {
-
-// A forked child gets a new list, since its parent's mutex may be locked. Static handles outlive
-// static objects, so no list is destroyed.
-IssuerList& get_issuer_list() {
-  static std::atomic<IssuerList*> current_list = nullptr;
-  IssuerList* list = current_list;
-  if (list == nullptr || list->process.is_forked_child()) {
-    auto new_list = std::make_unique<IssuerList>();
-    new_list->parent_list = list;
-    if (current_list.compare_exchange_strong(list, new_list.get())) {
-      return *new_list.release();
-    }
-  }
-  return *list;
-}
 
 void raise_header_number(ClientHeader& header, CommitNumber number) {
   CommitNumber old_number = header.commit_number;
@@ -46,32 +16,36 @@ void raise_header_number(ClientHeader& header, CommitNumber number) {
 // A new client has no lock yet, so its header needs no earlier number.
 CommitNumberIssuer::CommitNumberIssuer(const NodePage& page, ClientHeader& header,
                                        std::uint64_t node_process_key)
-    : page_(page), header_(header), node_process_key_(node_process_key), list_(get_issuer_list()) {
-  const std::lock_guard lock(list_.mutex);
-  list_.issuers.push_back(this);
-  ++list_.issuer_count;
+    : page_(page),
+      header_(header),
+      node_process_key_(node_process_key),
+      process_(get_process_state()) {
+  const std::lock_guard lock(process_.mutex);
+  process_.issuers.push_back(this);
+  ++process_.issuer_count;
 }
 
 CommitNumberIssuer::~CommitNumberIssuer() {
-  const std::lock_guard lock(list_.mutex);
-  std::erase(list_.issuers, this);
-  --list_.issuer_count;
+  const std::lock_guard lock(process_.mutex);
+  std::erase(process_.issuers, this);
+  --process_.issuer_count;
 }
 
 std::optional<CommitNumber> CommitNumberIssuer::issue_number() {
-  if (list_.issuer_count == 1) [[likely]] {
+  if (process_.issuer_count == 1) [[likely]] {
     const std::optional<CommitNumber> number = issue_number_above(0);
-    if (list_.issuer_count == 1) [[likely]] {  // Otherwise a new client may have the same number.
+    if (process_.issuer_count == 1)
+        [[likely]] {  // Otherwise a new client may have the same number.
       return number;
     }
   }
-  const std::lock_guard lock(list_.mutex);
+  const std::lock_guard lock(process_.mutex);
   CommitNumber highest_number = 0;
-  for (const CommitNumberIssuer* const issuer : list_.issuers) {
+  for (const CommitNumberIssuer* const issuer : process_.issuers) {
     highest_number = std::max(highest_number, has_same_node(*issuer) ? issuer->get_number() : 0);
   }
   const std::optional<CommitNumber> number = issue_number_above(highest_number);
-  for (const CommitNumberIssuer* const issuer : list_.issuers) {
+  for (const CommitNumberIssuer* const issuer : process_.issuers) {
     if (number && has_same_node(*issuer)) {
       raise_header_number(issuer->header_, *number);
     }

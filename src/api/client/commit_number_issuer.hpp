@@ -3,11 +3,10 @@
 
 #include <optional>
 
+#include "client/process_state.hpp"
 #include "session/layout.hpp"
 
 namespace interlock::detail {
-
-struct IssuerList;
 
 // A process has one Client for each handle and lockspace, and may hold a lock through one while it
 // issues a number through another. The node reads only the header of the client whose lock ends.
@@ -35,7 +34,7 @@ class CommitNumberIssuer {
   const NodePage& page_;
   ClientHeader& header_;
   const std::uint64_t node_process_key_;
-  IssuerList& list_;
+  ProcessState& process_;
 };
 
 }  // namespace interlock::detail

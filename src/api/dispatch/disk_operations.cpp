@@ -1,5 +1,7 @@
 #include "dispatch/disk_operations.hpp"
 
+#include "base/page_allocator.hpp"
+
 namespace interlock::detail {
 namespace {
 
@@ -52,6 +54,10 @@ Status DiskOperations::submit_operation(ClientState& client, const Operation& op
   }
   const auto position = buffers_.insert(buffers_.end(), std::move(mapping));
   const auto finish_operation = [this, &client, position] {
+    if (position->get_bytes().size() > DeferredUnmapper::kSliceSize) {
+      const std::span bytes = position->release_bytes();
+      free_block(bytes.data(), bytes.size(), /*is_mapped=*/true);
+    }
     buffers_.erase(position);
     --client.disk_operation_count;
   };

@@ -6,18 +6,12 @@
 #include "dispatch/disk_operations.hpp"
 #include "dispatch/grant_data_table.hpp"
 #include "dispatch/lockspace_pages.hpp"
+#include "dispatch/process_table.hpp"
 #include "dispatch/recovery_handlers.hpp"
 #include "dispatch/upgrade_publisher.hpp"
 #include "protocol/fair_share.hpp"
 
 namespace interlock::detail {
-
-// A write whose deferred operations have not all run. It counts in client->disk_operation_count.
-struct CompletedWrite {
-  ClientState* client = nullptr;
-  PortId queue = 0;
-  std::uint64_t number = 0;
-};
 
 // What a node refuses after `interlock quiesce`, unless its recovery handler has work.
 enum class QuiescePhase : std::uint8_t { none, refusing_transactions, refusing_locks };
@@ -32,8 +26,10 @@ struct DispatchContext {
   void publish_completions();
   // Sets NodePage::is_leaving from `is_leaving` and `quiesce_phase`.
   void publish_leaving_flag();
+  // A holder can attach a page in any phase, and its write needs a lock.
   bool is_refusing_locks() const {
-    return quiesce_phase == QuiescePhase::refusing_locks && !engine.has_running_recovery();
+    return quiesce_phase == QuiescePhase::refusing_locks && !engine.has_running_recovery() &&
+           !engine.has_unwritten_page();
   }
   // Counts the locks of the clients, and as one more, the acknowledgements that they await.
   std::uint64_t count_client_locks(const Statistics& statistics) const;
@@ -68,6 +64,7 @@ struct DispatchContext {
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::deque<CompletedWrite> completed_writes{};
+  ProcessTable processes{};
   bool is_leaving = false;
   QuiescePhase quiesce_phase = QuiescePhase::none;
   // The sending and answering of a request cost the engines three times as much as its dispatch.

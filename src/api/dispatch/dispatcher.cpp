@@ -121,6 +121,7 @@ ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
                                  start_polling(self);
                                });
   }
+  context_.processes.add_client(*client);
   start_polling(*connection);
   free_client_ids_.pop_back();
   connections_[id] = std::move(connection);
@@ -194,8 +195,28 @@ bool Dispatcher::terminate_client(std::uint32_t client_id, std::string_view reas
   if (connection.client.is_closed) {
     return false;
   }
-  close_client(connection, reason);
+  close_process(connection, reason);
   return true;
+}
+
+// The process would otherwise go on writing through a sibling, under the locks that it has lost.
+[[gnu::noinline]] void Dispatcher::close_process(Connection& connection, std::string_view reason) {
+  std::vector<Connection*> connections;
+  for (const ClientState* const client :
+       context_.processes.get_process(connection.client).clients) {
+    if (client->is_attached() && !client->is_closed) {
+      connections.push_back(connections_[client->id].get());
+    }
+  }
+  bool has_read_lease = false;
+  for (Connection* const sibling : connections) {
+    close_client(*sibling, reason);
+    has_read_lease |= !sibling->has_hung_up && sibling->client.channel->header.has_read_lease != 0;
+  }
+  for (Connection* const sibling : connections) {
+    sibling->cleanup_start_time =
+        has_read_lease ? context_.page.lease_expiry.load() : MonotonicTime();
+  }
 }
 
 void Dispatcher::DoorbellHandler::handle_events(MonotonicTime /*now*/, std::uint32_t /*events*/) {
@@ -288,6 +309,7 @@ bool Dispatcher::run_operations() {
     expire_deferred_operations();
   }
   context_.recovery_handlers.complete_unawaited_recoveries();
+  const bool has_copied_pages = context_.grant_data.copy_deferred_pages();
   if (context_.publisher.take_invalid_slot_flag()) [[unlikely]] {
     for (DoorbellHandler& handler : doorbell_handlers_) {
       handler.handle_events(context_.now, EPOLLIN);
@@ -302,12 +324,14 @@ bool Dispatcher::run_operations() {
             context_.now - connection->activity_time > kMaxPolledIdleTime) &&
            try_stop_polling(*connection);
   });
+  context_.processes.end_waits(context_.completed_writes);
   const bool has_completed_writes = !context_.completed_writes.empty();
   if (has_completed_writes) [[unlikely]] {
     OperationExecutor::run_deferred_operations(context_);
   }
   const bool has_cleaned = !closed_connections_.empty() && clean_closed_clients();
-  const bool has_worked = operation_count != 0 || has_completed_writes || has_cleaned;
+  const bool has_worked =
+      operation_count != 0 || has_completed_writes || has_cleaned || has_copied_pages;
   if (has_worked) {
     context_.publisher.revoke_displaced_delegations();
     route_events();
@@ -418,7 +442,7 @@ std::size_t Dispatcher::run_round() {
     if (!client.is_attached()) {
       throw;
     }
-    close_client(connection, error.what());
+    close_process(connection, error.what());
   }
   return count;
 }
@@ -443,9 +467,7 @@ std::size_t Dispatcher::run_round() {
   }
   connection.hangup.reset();
   connection.cleanup_cursor = 0;
-  if (!connection.has_hung_up && client.channel->header.has_read_lease != 0) {
-    connection.cleanup_start_time = context_.page.lease_expiry;
-  }
+  context_.processes.await_siblings(client);
   closed_connections_.push_back(&connection);
 }
 
@@ -478,6 +500,7 @@ bool Dispatcher::clean_closed_clients() {
     has_worked = true;
     std::erase_if(merged_clients_,
                   [&](const MergedClient& merged) { return merged.client == &client; });
+    context_.processes.remove_client(client);
     connections_[id].reset();
     context_.clients[id].reset();
     free_client_ids_.push_back(id);

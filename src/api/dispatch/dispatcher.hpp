@@ -140,6 +140,8 @@ class Dispatcher final : private RequesterObserver {
   std::size_t run_client(Connection& connection, std::size_t max_count);
   std::size_t run_turn(Connection& connection, std::size_t max_count);
   void close_client(Connection& connection, std::string_view reason);
+  // Closes every attached client of the process of `connection`.
+  void close_process(Connection& connection, std::string_view reason);
   // Ends a slice of the locks of closed clients, and removes those that have none left.
   bool clean_closed_clients();
   void end_binding(ClientState& client, PoolIndex index);

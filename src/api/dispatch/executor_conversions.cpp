@@ -268,6 +268,7 @@ void OperationExecutor::confirm_conversion(PoolIndex index) {
   HandleBinding& binding = client_.bindings[index];
   Operation down_conversion{.type = OperationType::convert,
                             .mode = conversion->mode,
+                            .flags = kSiblingWritesFlag,
                             .lock = make_handle(binding.generation, index)};
   if (!OperationExecutor(context_, client_, down_conversion)
            .defer_conversion(binding, *conversion)) {

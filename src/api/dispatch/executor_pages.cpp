@@ -49,11 +49,8 @@ Status OperationExecutor::attach_page() {
 UnwrittenPageReply OperationExecutor::find_unwritten_page() const {
   UnwrittenPageReply reply;
   const LockspaceTable& lockspaces = engine_.get_lockspaces();
-  std::optional<UnwrittenPage> page =
-      engine_.find_next_unwritten_page(payload_.empty() ? payload_ : get_name());
-  while (page && lockspaces.get_lockspace(page->name) != client_.lockspace) {
-    page = engine_.find_next_unwritten_page(page->name);
-  }
+  const std::optional<UnwrittenPage> page =
+      engine_.find_next_unwritten_page(client_.lockspace, payload_.empty() ? payload_ : get_name());
   if (page) {
     reply.version = page->version;
     reply.name_size = lockspaces.remove_tag(page->name).copy(reply.name.data(), reply.name.size());

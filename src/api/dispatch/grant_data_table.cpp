@@ -121,11 +121,32 @@ Status GrantDataTable::start_read(Requests::iterator entry, LockId lock) {
   return engine_.read_page(
       lock, std::max(request.deadline, now_ + kMinReadTimeout),
       [this, key = entry->first, number = request.number](const PageResult& result) {
-        if (const auto found = requests_.find(key);
-            found != requests_.end() && found->second.number == number) {
-          finish_request(found, result);
-        }
+        handle_read({key, number, result});
       });
+}
+
+void GrantDataTable::handle_read(FinishedRead read) {
+  if (read.result.page && (copied_size_ >= kMaxCopiedSizePerRound || !deferred_copies_.empty())) {
+    deferred_copies_.push_back(std::move(read));
+  } else {
+    finish_read(read);
+  }
+}
+
+void GrantDataTable::finish_read(const FinishedRead& read) {
+  copied_size_ += read.result.page ? get_page_memory_size(read.result.page->bytes.size()) : 0;
+  if (const auto entry = requests_.find(read.key);
+      entry != requests_.end() && entry->second.number == read.number) {
+    finish_request(entry, read.result);
+  }
+}
+
+bool GrantDataTable::run_deferred_copies() {
+  for (; !deferred_copies_.empty() && copied_size_ < kMaxCopiedSizePerRound;
+       deferred_copies_.pop_front()) {
+    finish_read(deferred_copies_.front());
+  }
+  return true;
 }
 
 void GrantDataTable::deliver_grant_without_page(BindingKey lock) {

@@ -201,6 +201,9 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
       context_.recovery_handlers.get_feed(client_).unsubscribe(require_port(operation_.argument));
       return {};
     case OperationType::refill_ring:
+      if (operation_.size != 0) {
+        context_.processes.set_token(client_, operation_.size);
+      }
       context_.ports.refill_ring(require_port(operation_.argument));
       return {};
     case OperationType::await_lease:
@@ -244,7 +247,11 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::get_membership:
       return write_reply(Result(context_.get_membership()));
     case OperationType::get_statistics:
-      return write_reply(Result(engine_.get_statistics()));
+      return write_reply(
+          Result(operation_.argument != 0
+                     ? Statistics{.lock_count = engine_.get_lockspace_usage(client_.lockspace)
+                                                    .get_quota_lock_count()}
+                     : engine_.get_statistics()));
     case OperationType::request_grant_data:
     case OperationType::read_page:
       return request_grant_data();
@@ -337,6 +344,9 @@ TransactionHandle OperationExecutor::get_transaction() const {
 // An operation also follows the deferred conversions of its lock or transaction.
 Operation* OperationExecutor::defer_behind_writes(const HandleBinding& binding,
                                                   bool ends_write_mode) {
+  if (ends_write_mode && has_sibling_writes()) [[unlikely]] {
+    context_.processes.await_siblings(client_);
+  }
   return client_.write_barrier.has_writes(WriteBarrier::kAllQueues) && !was_deferred_ &&
                  (ends_write_mode || binding.has_deferred_conversion)
              ? defer_in_scope(binding)
@@ -422,7 +432,10 @@ EncodedRange OperationExecutor::take_staged_range() {
 Status OperationExecutor::request_lock() {
   const EncodedRange range = take_staged_range();
   const Handle handle = operation_.lock;
-  const Handle previous_handle = std::exchange(session_->last_requested_lock, handle);
+  // The operations of one call share a port, but not always a session.
+  Port* const port = context_.ports.find_port(operation_.port);
+  const Handle previous_handle =
+      port != nullptr ? std::exchange(port->last_requested_lock, handle) : 0;
   std::optional<LockId> predecessor;
   if (operation_.type == OperationType::request_next_lock) [[unlikely]] {
     if (operation_.is_adoption()) {
@@ -521,7 +534,7 @@ Status OperationExecutor::release_lock() {
     return acknowledge_release();
   }
   // A lock that was never granted covers no write.
-  if (client_.write_barrier.has_writes(WriteBarrier::kAllQueues) &&
+  if ((client_.write_barrier.has_writes(WriteBarrier::kAllQueues) || has_sibling_writes()) &&
       engine_.get_held_mode(binding->get_lock(engine_)) && defer_end(*binding)) {
     static_cast<void>(engine_.prepare_release(binding->get_lock(engine_)));
     return {};
@@ -599,10 +612,18 @@ Status OperationExecutor::submit_disk_operation() {
   const bool is_ordered = operation_.type == OperationType::write_disk &&
                           !require_port(port).is_session() && !operation_.has_flag(kUnorderedFlag);
   const std::uint64_t write_number = is_ordered ? client_.write_barrier.get_next_write_number() : 0;
+  // The socket server orders the writes of its clients by itself.
+  const std::uint64_t process_write_number =
+      operation_.type == OperationType::write_disk && !operation_.has_flag(kUnorderedFlag)
+          ? context_.processes.get_next_write_number()
+          : 0;
   Operation completed = operation_;
   completed.set_flag(kReplyFlag, false);
-  const auto complete = [&context = context_, &client = client_, completed,
-                         write_number](const Status& status) mutable {
+  const auto complete = [&context = context_, &client = client_, completed, write_number,
+                         process_write_number](const Status& status) mutable {
+    if (process_write_number != 0) {
+      context.processes.end_write(client, process_write_number);
+    }
     OperationExecutor executor(context, client, completed);
     if (status.is_ok()) {
       context.ports.push_event(executor.get_target(), {.type = EventType::disk_completed});
@@ -627,6 +648,9 @@ Status OperationExecutor::submit_disk_operation() {
       context_.disk.submit_operation(client_, operation_, std::move(permission), complete);
   if (status.is_ok() && is_ordered) {
     client_.write_barrier.begin_write(port);
+  }
+  if (status.is_ok() && process_write_number != 0) {
+    context_.processes.begin_write(client_);
   }
   return status;
 }

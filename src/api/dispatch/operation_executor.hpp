@@ -51,6 +51,10 @@ class OperationExecutor {
   // transaction. If the operation has to wait for earlier writes, returns its copy that will be run
   // after them. Otherwise returns null.
   Operation* defer_behind_writes(const HandleBinding& binding, bool ends_write_mode);
+  // A call on a queue waits only for the writes of that queue.
+  bool has_sibling_writes() const {
+    return operation_.has_flag(kSiblingWritesFlag) && operation_.notice_port == 0 && !was_deferred_;
+  }
   Operation* defer_in_scope(const HandleBinding& binding);
   // The same for a release or a transaction's end. Returns whether it is deferred.
   bool defer_end(HandleBinding& binding);

@@ -22,6 +22,7 @@ bool OperationReader::has_submissions() const {
 }
 
 [[gnu::noinline]] void OperationReader::begin_round() {
+  ++round_count_;
   ticket_end_ = channel_.header.next_ticket;
   if (!ready_sessions_.empty() && ready_sessions_.front()->next_operation.ticket >= ticket_end_) {
     throw SessionError("an operation has a ticket that was never taken");

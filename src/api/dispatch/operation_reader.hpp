@@ -31,7 +31,6 @@ struct SessionState {
   bool is_active = false;  // See ActiveSessions.
   std::uint32_t idle_scan_count = 0;
   SessionCounts collected_counts;
-  Handle last_requested_lock = 0;  // See OperationType::request_next_lock.
   std::shared_ptr<EncodedList<RetainedLock>> retained_locks;  // The rest of its latest list.
 };
 
@@ -47,11 +46,25 @@ class OperationReader {
     std::string_view payload;  // Valid until the next take_submission().
   };
 
+  // Follows every operation whose call has returned.
+  struct Position {
+    std::uint64_t round_count = 0;
+    std::uint64_t ticket_end = 0;
+  };
+
   OperationReader(ClientState& owner, ClientChannel& channel, PortTable& ports)
       : owner_(owner), channel_(channel), ports_(ports) {}
 
   // Whether a round may find an operation. Does not throw.
   bool has_submissions() const;
+  Position get_position() const { return {round_count_, channel_.header.next_ticket}; }
+  // Whether each operation before `position` has been taken.
+  bool has_passed(Position position) const {
+    return !has_submissions() ||
+           (round_count_ > position.round_count &&
+            (ready_sessions_.empty() ||
+             ready_sessions_.front()->next_operation.ticket >= position.ticket_end));
+  }
   void begin_round();
   // Returns false at the end of the round.
   bool take_submission(Submission& submission);
@@ -91,6 +104,7 @@ class OperationReader {
   std::vector<std::unique_ptr<SessionState>> sessions_;
   std::vector<SessionState*> ready_sessions_;  // A heap, with the lowest ticket first.
   std::uint64_t ticket_end_ = 0;
+  std::uint64_t round_count_ = 0;
   SubmissionReader::PayloadBuffer payload_{};
 };
 

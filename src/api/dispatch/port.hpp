@@ -57,6 +57,7 @@ class Port {
   WakeRank wake_rank;                // Of a session.
   void* upgrade_key = nullptr;       // The lock in the UpgradeSlot, for UpgradePublisher.
   std::size_t filtered_request_count = 0;  // See PortTable::set_event_filter().
+  Handle last_requested_lock = 0;          // See OperationType::request_next_lock.
   bool is_in_wake_queue = false;
   bool needs_publication = false;
   bool needs_wake = false;

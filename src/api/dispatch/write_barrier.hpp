@@ -16,6 +16,9 @@ class WriteBarrier {
  public:
   static constexpr PortId kAllQueues = 0;
 
+  // See ProcessTable. It is neither a port nor the scope of a page.
+  static constexpr PortId kSiblingScope = ~(PortId{1} << kHandleIndexBitCount);
+
   // The scope of a page that waits for its guard, so that it delays no other lock of its queue.
   static PortId get_page_scope(Handle lock) { return ~get_handle_index(lock); }
 

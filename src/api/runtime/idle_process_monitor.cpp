@@ -60,11 +60,13 @@ bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& c
   Observation& observation = observations_[client.id];
   const std::uint64_t call_count = count_calls(client);
   const bool has_made_call = client.channel->header.has_made_call.exchange(0) != 0;
+  MonotonicTime& activity_time = context.processes.get_process(client).activity_time;
   // Without a lease, a thread may be waiting with a grant that it has already received.
   if (has_made_call || call_count != observation.call_count ||
       observation.channel.lock() != client.channel ||
       context.now >= context.engine.get_membership().get_lease_expiry()) {
     observation = {client.channel, call_count};
+    activity_time = context.now;
     return true;
   }
   bool is_waiting = client.disk_operation_count != 0;
@@ -91,7 +93,8 @@ bool IdleProcessMonitor::inspect_client(DispatchContext& context, ClientState& c
   observation.idle_time = has_transaction_lock_ && !is_waiting
                               ? std::min(observation.idle_time, posix::read_boot_clock())
                               : kNever;
-  if (observation.idle_time <= context.now - timeout_) {
+  activity_time = is_waiting ? context.now : activity_time;
+  if (std::max(observation.idle_time, activity_time) <= context.now - timeout_) {
     terminate_client(client);
   }
   return true;

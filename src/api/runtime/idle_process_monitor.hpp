@@ -9,8 +9,9 @@
 namespace interlock::detail {
 
 // Terminates a process that has a lock in a transaction, waits for nothing, and has made no call
-// for `timeout`. The unit is the process, because its threads share their memory. A request pays
-// nothing for this: a thread of its own inspects the clients in slices on the engine's thread.
+// for `timeout`. The unit is the process, because its threads and handles share their memory. A
+// request pays nothing for this: a thread of its own inspects the clients in slices on the engine's
+// thread.
 class IdleProcessMonitor {
  public:
   // `loop` and `logger` outlive it. Throws std::system_error.

@@ -354,6 +354,15 @@ Statistics Node::get_statistics() const {
   return query_node(*client_, OperationType::get_statistics, client_->get_page().final_statistics);
 }
 
+Result<LockUsage> Node::get_lock_usage() const {
+  const posix::CancellationGuard cancellation_guard;
+  INTERLOCK_RETURN_IF_ERROR(client_->check_running());
+  const Result<Statistics> statistics = client_->get_session()->query_engine<Statistics>(
+      {.type = OperationType::get_statistics, .argument = 1});
+  INTERLOCK_RETURN_IF_ERROR(statistics.get_status());
+  return LockUsage{statistics->lock_count, client_->get_page().lock_capacity.get_max_count()};
+}
+
 Status Node::leave() {
   const posix::CancellationGuard cancellation_guard;
   if (client_->is_forked_child()) {

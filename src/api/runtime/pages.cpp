@@ -4,6 +4,8 @@
 #include "client/lock_data.hpp"
 #include "posix/cancellation_guard.hpp"
 #include "protocol/validation.hpp"
+#include "runtime/handle_access.hpp"
+#include "runtime/server_hooks.hpp"
 
 namespace interlock {
 namespace {
@@ -49,6 +51,15 @@ Status Node::read_page(LockId lock, GrantData& data) {
   status.is_ok() ? detail::deliver_grant_slot(*client_, read)
                  : detail::discard_grant_slot(*client_, read.data_slot);
   return status;
+}
+
+Status stage_page(CompletionQueue& queue, LockId lock, const PageImage& page, void* context) {
+  detail::EventQueue& event_queue = detail::HandleAccess::get_queue(queue);
+  detail::Client& client = event_queue.get_client();
+  INTERLOCK_RETURN_IF_ERROR(client.check_running());
+  const ReleaseData data{.page = page};
+  return detail::pass_release_data(*client.get_session(), lock, {.release_data = &data},
+                                   event_queue.get_port(), context);
 }
 
 Status Node::confirm_page_written(std::string_view name, std::uint64_t version) {

@@ -56,6 +56,10 @@ void defer_exchange_confirmation(CompletionQueue& queue);
 // Does nothing if `lock` has ended, or holds one mode.
 void confirm_exchange(CompletionQueue& queue, LockId lock);
 
+// Attaches `page` for the next release or down-conversion of `lock`, as Node::set_value() stages a
+// value. The event `page_written` has `context`.
+Status stage_page(CompletionQueue& queue, LockId lock, const PageImage& page, void* context);
+
 // The asynchronous form of Node::query_resource(), list_orphans() and purge_orphans(). It ends with
 // the event `released`. The caller then takes the result, or discards it at any time, by `key`.
 Status submit_lock_query(CompletionQueue& queue, const LockQuery& query, std::uint64_t key,

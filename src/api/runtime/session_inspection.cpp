@@ -64,7 +64,7 @@ admin::QuiesceReport set_quiescing(DispatchContext& context, NodeLog& log, bool 
   const Statistics statistics = engine.get_statistics();
   const std::uint64_t transaction_count =
       statistics.transaction_count + (engine.has_running_recovery() ? 1 : 0);
-  const bool has_unwritten_page = engine.find_next_unwritten_page("").has_value();
+  const bool has_unwritten_page = engine.has_unwritten_page();
   // Until then, a transaction or the write of a page may need a lock outside any transaction.
   if (is_quiescing && transaction_count == 0 && !has_unwritten_page) {
     context.quiesce_phase = QuiescePhase::refusing_locks;

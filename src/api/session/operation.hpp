@@ -73,7 +73,8 @@ enum class OperationType : std::uint8_t {
   close_queue,          // argument (port).
   subscribe,            // notice_*.
   unsubscribe,          // argument (port).
-  refill_ring,          // argument (port): moves its overflow to the ring.
+  refill_ring,          // argument (port): moves its overflow to the ring. size (the
+  // ProcessState::token, or 0).
   await_lease,          // argument (deadline): CompletionKind::lease follows then, or at a renewal.
   issue_indexes,        // Refills the ring of handle indexes.
   issue_sequences,      // -> the first of kSequenceRangeSize transaction sequence numbers.
@@ -92,14 +93,15 @@ enum class OperationType : std::uint8_t {
   // will never receive that adoption.
   confirm_grant,
   get_membership,  // -> MembershipReply.
-  get_statistics,  // -> Statistics.
+  // argument (1: only the lock_count of the lockspace's quota, which 0.5.0 ignores) -> Statistics.
+  get_statistics,
   // The next three have a DataSlotAddress in `transaction`, and the page's `size`.
   request_grant_data,    // lock, argument (deadline). For the next request with its `context`.
   read_page,             // lock, argument (deadline).
   attach_page,           // lock, argument (version), notice_*. With kDurableFlag it is on the disk.
   confirm_page_written,  // argument (version), payload (name).
   find_unwritten_page,   // payload (the previous name) -> UnwrittenPageReply.
-  // As request_lock, but it waits for the grant of the session's previous request of either type.
+  // As request_lock, but it waits for the grant of the port's previous request of either type.
   request_next_lock,
   // lock, or else transaction; payload (RangeView). Precedes the operation with kRangeFlag that
   // has the same handle, since a name may fill its payload.
@@ -160,6 +162,9 @@ enum OperationFlag : std::uint16_t {
 };
 
 inline constexpr std::uint64_t kSequenceRangeSize = std::uint64_t{1} << 16;
+// Only with Operation::may_end_mode(): another client of the process may have an earlier write.
+inline constexpr OperationFlag kSiblingWritesFlag = kTransactionFilterFlag;
+
 inline constexpr std::size_t kMaxOperationPayloadSize = 255;
 
 struct Operation {
@@ -187,6 +192,10 @@ struct Operation {
   bool is_request() const {
     return type == OperationType::request_lock || type == OperationType::request_next_lock ||
            type == OperationType::convert;
+  }
+  bool may_end_mode() const {
+    return type == OperationType::release || type == OperationType::convert ||
+           type == OperationType::end_transaction;
   }
   // For a new lock.
   bool is_adoption() const { return has_flag(kAdoptionFlag) || has_flag(kOrphanFlag); }

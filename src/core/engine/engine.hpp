@@ -112,7 +112,9 @@ class Engine {
   Status read_page(LockId lock, MonotonicTime deadline, PageCallback callback);
   Status confirm_page_written(std::string_view name, std::uint64_t version);
   // In the order of the names. The empty name precedes the first.
-  std::optional<UnwrittenPage> find_next_unwritten_page(std::string_view name) const;
+  std::optional<UnwrittenPage> find_next_unwritten_page(LockspaceId lockspace,
+                                                        std::string_view name) const;
+  bool has_unwritten_page() const;
   CommitNumber get_commit_number() const;
   // The application has issued `number`. An observer may call this.
   Status raise_commit_number(CommitNumber number);

@@ -22,13 +22,15 @@ LockId PageLocks::request_lock(std::string_view name, Mode mode, RequestFlags fl
   requester_.get_completer().count_request(lock);
   requester_.get_link().send_acquire(lock, requester_.get_link().find_route(lock));
   ++lock_count_;
+  ++table.get_usage(context_.view.lockspaces.get_lockspace(name)).page_lock_count;
   return table.get_lock_id(lock);
 }
 
-void PageLocks::release_lock(LockId& lock) {
+void PageLocks::release_lock(LockId& lock, LockspaceId lockspace) {
   if (lock != LockId::none) {
     pending_locks_.erase(lock);
     --lock_count_;
+    --requester_.get_table().get_usage(lockspace).page_lock_count;
     // This fails if the request has just failed.
     static_cast<void>(requester_.release_lock(std::exchange(lock, LockId::none), {}, {}));
   }
@@ -103,13 +105,13 @@ void PageLocks::schedule_expiry(Records::iterator entry) {
 LockId PageLocks::start_probe(std::string_view name, ProbeCallback callback, Mode mode) {
   const LockId probe = request_lock(make_guard_name(context_.view.lockspaces, name), mode,
                                     kNoWait | kFailIfRetained);
-  probes_.emplace(probe, std::move(callback));
+  probes_.emplace(probe, Probe{std::move(callback), context_.view.lockspaces.get_lockspace(name)});
   return probe;
 }
 
 void PageLocks::cancel_probe(LockId probe) {
-  if (probes_.erase(probe) != 0) {
-    release_lock(probe);
+  if (const auto entry = probes_.extract(probe)) {
+    release_lock(probe, entry.mapped().lockspace);
   }
 }
 
@@ -123,8 +125,8 @@ void PageLocks::handle_lock_events() {
 
 void PageLocks::handle_outcome(const Event& event) {
   if (const auto probe = probes_.extract(event.lock)) {
-    release_lock(probe.key());
-    return probe.mapped()(event.type == EventType::granted);
+    release_lock(probe.key(), probe.mapped().lockspace);
+    return probe.mapped().callback(event.type == EventType::granted);
   }
   const auto pending = pending_locks_.extract(event.lock);
   if (!pending) {
@@ -132,7 +134,8 @@ void PageLocks::handle_outcome(const Event& event) {
   }
   Record& record = pending.mapped()->second;
   if (event.type == EventType::failed) {
-    release_lock(record.pin == event.lock ? record.pin : record.guard);
+    release_lock(record.pin == event.lock ? record.pin : record.guard,
+                 context_.view.lockspaces.get_lockspace(pending.mapped()->first));
     request_locks(pending.mapped(), record.ownership);
   }
   run_callbacks(record);
@@ -140,11 +143,12 @@ void PageLocks::handle_outcome(const Event& event) {
 
 void PageLocks::release_unused_locks(Records::iterator entry) {
   Record& record = entry->second;
+  const LockspaceId lockspace = context_.view.lockspaces.get_lockspace(entry->first);
   if (record.ownership != PageOwnership::unwritten) {
-    release_lock(record.guard);
+    release_lock(record.guard, lockspace);
   }
   if (record.ownership == PageOwnership::none) {
-    release_lock(record.pin);
+    release_lock(record.pin, lockspace);
     records_.erase(entry);
   }
 }

@@ -62,11 +62,15 @@ class PageLocks {
     bool was_touched = false;  // Since then.
     std::vector<ProtectionCallback> callbacks;
   };
+  struct Probe {
+    ProbeCallback callback;
+    LockspaceId lockspace = kDefaultLockspace;
+  };
   using Records = std::map<std::string, Record>;
 
   // `flags` are RequestFlags.
   LockId request_lock(std::string_view name, Mode mode, RequestFlags flags);
-  void release_lock(LockId& lock);
+  void release_lock(LockId& lock, LockspaceId lockspace);
   void request_locks(Records::iterator entry, PageOwnership ownership);
   void release_unused_locks(Records::iterator entry);
   bool has_needed_locks(const Record& record) const;
@@ -79,7 +83,7 @@ class PageLocks {
   Records records_;
   std::deque<std::pair<MonotonicTime, Records::iterator>> expiries_;
   std::map<LockId, Records::iterator> pending_locks_;
-  std::map<LockId, ProbeCallback> probes_;
+  std::map<LockId, Probe> probes_;
   std::uint32_t lock_count_ = 0;
 };
 

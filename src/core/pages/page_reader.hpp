@@ -13,7 +13,11 @@ namespace interlock {
 //   2. probe   No node has a guard: the page is `on_disk`.
 //   3. survey  Each member sends the copy with the stamp, or else its unwritten one.
 //
-// Only an equal stamp makes a page `current`. Not thread-safe.
+// Only an equal stamp makes a page `current`. Before the first step, a read waits for the lease.
+//
+// A node has at most kMaxUnansweredCount queries of this one, expired ones included, so no backlog
+// of useless answers delays new reads. The other reads wait here. The newest is sent first, since
+// under overload the oldest would expire before its answer. Not thread-safe.
 class PageReader {
  public:
   PageReader(NodeContext& context, PageLocks& locks, PageStore& store)
@@ -26,9 +30,9 @@ class PageReader {
   void handle_page(MemberId sender, std::uint64_t query, const std::string& name,
                    const SharedPage& page);
   // For a new epoch. Repeats the steps that await a departed member, or may lack a new one.
-  void install_view();
+  void install_view(const View& previous_view);
   MonotonicTime get_next_deadline() const {
-    return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+    return ready_nodes_ != 0 ? context_.now : get_step_deadline();
   }
   void run_timers();
 
@@ -36,7 +40,10 @@ class PageReader {
   // A probe of a frozen resource may wait for the recovery that is reading.
   static constexpr Duration kProbeTimeout = std::chrono::milliseconds(200);
 
-  enum class Step : std::uint8_t { fetch, probe, survey };
+  static constexpr Duration kLeaseCheckInterval = std::chrono::milliseconds(20);
+  static constexpr std::size_t kMaxUnansweredCount = 64;
+
+  enum class Step : std::uint8_t { lease, fetch, probe, survey };
 
   struct Read {
     std::string name;
@@ -52,6 +59,19 @@ class PageReader {
   // By query. Each step has a new one, so that no answer to an earlier step counts.
   using Reads = std::map<std::uint64_t, Read>;
 
+  struct Peer {
+    std::map<std::uint64_t, PageStamp> unanswered_queries;
+    std::set<std::uint64_t> unsent_queries;  // Each is in reads_.
+  };
+
+  MonotonicTime get_step_deadline() const {
+    return deadlines_.empty() ? kNever : deadlines_.begin()->first;
+  }
+  void start_first_step(Read read);
+  // Queues the query of `entry` for each of its awaited nodes.
+  void submit_query(Reads::iterator entry);
+  void send_queries(NodeId node);
+  void continue_read(MemberId sender, std::uint64_t query, const SharedPage& page);
   Reads::iterator begin_step(Read read, Step step, MonotonicTime step_deadline);
   Read take_read(Reads::iterator entry);
   // A demoted writer may be silent, and the disk or another member may have its page.
@@ -66,6 +86,8 @@ class PageReader {
   PageStore& store_;
   Reads reads_;
   std::set<std::pair<MonotonicTime, std::uint64_t>> deadlines_;
+  std::array<Peer, kMaxNodeCount> peers_;
+  NodeMask ready_nodes_ = 0;  // send_queries() has work left for them.
   std::uint64_t last_query_ = 0;
 };
 

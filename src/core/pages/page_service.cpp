@@ -128,7 +128,7 @@ void PageService::handle_message(MemberId /*sender*/, const PageWaiterMessage& m
 
 void PageService::install_view(const View& previous_view) {
   sender_.install_view(previous_view);
-  reader_.install_view();
+  reader_.install_view(previous_view);
 }
 
 void PageService::run_timers() {

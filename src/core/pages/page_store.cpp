@@ -3,7 +3,7 @@
 namespace interlock {
 
 void PageStore::add_unwritten_page(const std::string& name, SharedPage page, EventTarget target) {
-  UnwrittenCopy& copy = unwritten_pages_[name];
+  UnwrittenCopy& copy = get_unwritten_pages(name)[name];
   unwritten_size_ -= copy.page ? get_page_memory_size(copy.page->bytes.size()) : 0;
   unwritten_size_ += get_page_memory_size(page->bytes.size());
   copy = {std::move(page), target};
@@ -35,11 +35,11 @@ void PageStore::remove_cached_page(const std::string& name) {
 }
 
 void PageStore::record_write(const std::string& name, std::uint64_t version) {
-  const auto entry = unwritten_pages_.find(name);
-  if (entry == unwritten_pages_.end() || entry->second.page->version > version) {
+  const auto entry = get_unwritten_pages(name).find(name);
+  if (entry == get_unwritten_pages(name).end() || entry->second.page->version > version) {
     return;
   }
-  const UnwrittenCopy copy = std::move(unwritten_pages_.extract(entry).mapped());
+  const UnwrittenCopy copy = std::move(get_unwritten_pages(name).extract(entry).mapped());
   unwritten_size_ -= get_page_memory_size(copy.page->bytes.size());
   context_.emit_event(copy.target, {.type = EventType::page_written, .page_version = version});
   if (copy.page->version == version && !cached_pages_.contains(name)) {
@@ -52,9 +52,9 @@ void PageStore::record_write(const std::string& name, std::uint64_t version) {
 void PageStore::update_ownership(const std::string& name) {
   const auto cached = cached_pages_.find(name);
   const bool has_own_copy = cached != cached_pages_.end() && is_own_page(cached->second.page);
-  locks_.set_ownership(name, unwritten_pages_.contains(name) ? PageOwnership::unwritten
-                             : has_own_copy                  ? PageOwnership::written
-                                                             : PageOwnership::none);
+  locks_.set_ownership(name, get_unwritten_pages(name).contains(name) ? PageOwnership::unwritten
+                             : has_own_copy                           ? PageOwnership::written
+                                                                      : PageOwnership::none);
 }
 
 SharedPage PageStore::find_page(const std::string& name, PageStamp stamp) const {
@@ -67,8 +67,8 @@ SharedPage PageStore::find_page(const std::string& name, PageStamp stamp) const 
 }
 
 SharedPage PageStore::find_unwritten_page(const std::string& name) const {
-  const auto entry = unwritten_pages_.find(name);
-  return entry != unwritten_pages_.end() ? entry->second.page : nullptr;
+  const auto entry = get_unwritten_pages(name).find(name);
+  return entry != get_unwritten_pages(name).end() ? entry->second.page : nullptr;
 }
 
 SharedPage PageStore::find_unsent_page(const std::string& name, NodeId node) {
@@ -81,13 +81,14 @@ SharedPage PageStore::find_unsent_page(const std::string& name, NodeId node) {
   if (const auto cached = cached_pages_.find(name); cached != cached_pages_.end()) {
     return is_own_page(cached->second.page) ? take_page(cached->second) : nullptr;
   }
-  const auto entry = unwritten_pages_.find(name);
-  return entry != unwritten_pages_.end() ? take_page(entry->second) : nullptr;
+  const auto entry = get_unwritten_pages(name).find(name);
+  return entry != get_unwritten_pages(name).end() ? take_page(entry->second) : nullptr;
 }
 
-std::optional<UnwrittenPage> PageStore::find_next_unwritten_page(const std::string& name) const {
-  const auto entry = unwritten_pages_.upper_bound(name);
-  return entry != unwritten_pages_.end()
+std::optional<UnwrittenPage> PageStore::find_next_unwritten_page(LockspaceId lockspace,
+                                                                 const std::string& name) const {
+  const auto entry = unwritten_pages_[lockspace].upper_bound(name);
+  return entry != unwritten_pages_[lockspace].end()
              ? std::optional(UnwrittenPage{entry->first, entry->second.page->version})
              : std::nullopt;
 }

@@ -30,9 +30,9 @@ class PageStore {
 
   // The sum of get_page_memory_size().
   std::uint64_t get_unwritten_size() const { return unwritten_size_; }
-  std::size_t get_unwritten_count() const { return unwritten_pages_.size(); }
-  // Returns the name and version of the first unwritten page after `name`.
-  std::optional<UnwrittenPage> find_next_unwritten_page(const std::string& name) const;
+  // Returns the name and version of the first unwritten page of `lockspace` after `name`.
+  std::optional<UnwrittenPage> find_next_unwritten_page(LockspaceId lockspace,
+                                                        const std::string& name) const;
 
  private:
   struct UnwrittenCopy {
@@ -46,6 +46,14 @@ class PageStore {
     NodeMask sent_nodes = 0;
   };
 
+  using UnwrittenCopies = std::map<std::string, UnwrittenCopy>;
+
+  UnwrittenCopies& get_unwritten_pages(const std::string& name) {
+    return unwritten_pages_[context_.view.lockspaces.get_lockspace(name)];
+  }
+  const UnwrittenCopies& get_unwritten_pages(const std::string& name) const {
+    return unwritten_pages_[context_.view.lockspaces.get_lockspace(name)];
+  }
   bool is_own_page(const SharedPage& page) const { return page->stamp.writer == context_.self; }
   void remove_cached_page(const std::string& name);
   void update_ownership(const std::string& name);
@@ -53,7 +61,7 @@ class PageStore {
   NodeContext& context_;
   PageLocks& locks_;
   const std::uint64_t max_cache_size_;
-  std::map<std::string, UnwrittenCopy> unwritten_pages_;
+  std::array<UnwrittenCopies, kMaxLockspaceCount> unwritten_pages_;  // By LockspaceId.
   std::unordered_map<std::string, CachedCopy> cached_pages_;
   std::list<std::string> eviction_order_;
   std::uint64_t unwritten_size_ = 0;

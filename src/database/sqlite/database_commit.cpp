@@ -72,7 +72,7 @@ void DatabaseFile::commit_transaction(const char* super_journal_path) {
 void DatabaseFile::prepare_commit(bool may_renumber) {
   storage::FileLocks& locks = get_file().get_file_locks();
   if (locks.is_serial_writer()) {
-    run_serial_operation([this] { prepare_image_commit(get_file(), /*report_move=*/{}); });
+    prepare_serial_commit();
     return;
   }
   std::function<void()> report_move;
@@ -85,6 +85,28 @@ void DatabaseFile::prepare_commit(bool may_renumber) {
   }
   locks.lock_for_commit();
   prepare_image_commit(get_file(), report_move);
+}
+
+// The commit excludes every reader of the database, so it does not wait long for free locks.
+void DatabaseFile::prepare_serial_commit() {
+  constexpr auto kLockLimitTimeout = std::chrono::seconds(2);
+  const auto deadline = std::chrono::steady_clock::now() + kLockLimitTimeout;
+  const storage::LockClient& client = get_lock_client();
+  bool is_first_refusal = true;  // It halves this connection's cache.
+  run_serial_operation([&] {
+    const std::uint64_t refusal_count = client.get_limit_refusal_count();
+    try {
+      prepare_image_commit(get_file(), /*report_move=*/{});
+    } catch (const storage::Error& error) {
+      if (is_lock_refusal(error) && client.get_limit_refusal_count() != refusal_count &&
+          !std::exchange(is_first_refusal, false) && std::chrono::steady_clock::now() >= deadline) {
+        throw storage::Error(storage::ErrorKind::full,
+                             "the commit needs a lock for each changed page, and the node has "
+                             "reached max_lock_count");
+      }
+      throw;
+    }
+  });
 }
 
 void DatabaseFile::store_commit() {

@@ -90,13 +90,22 @@ int DatabaseFile::report_lock_refusal(const Error& error, int io_code) {
     get_file().end_transaction();
     return SQLITE_BUSY;
   }
-  // A serial writer can be the victim only of a deadlock over several databases.
+  // A serial writer can be the victim only of a deadlock over several databases. After SQLITE_BUSY
+  // it would keep its locks and wait again, which helps only if its opponent is a reader. No
+  // transaction that began with BEGIN IMMEDIATE has a file that it only reads.
+  sqlite3* const connection = connection_.get_handle();
+  const auto must_roll_back = [&] {
+    return !get_file().get_file_locks().is_serial_writer() ||
+           (is_in_commit_statement(connection) &&
+            std::ranges::any_of(connection_.list_shared_files(), [](const DatabaseFile* file) {
+              return file->transaction_.lock_level == SQLITE_LOCK_SHARED;
+            }));
+  };
   if (io_code == SQLITE_IOERR_LOCK && !transaction_.abort_cause &&
-      (error.get_kind() == ErrorKind::busy || get_file().get_file_locks().is_serial_writer())) {
+      (error.get_kind() == ErrorKind::busy || !must_roll_back())) {
     return SQLITE_BUSY;
   }
   abort_transaction(std::current_exception());
-  sqlite3* const connection = connection_.get_handle();
   if (is_in_commit_statement(connection)) {
     return report_error(kRollbackConflictCode, options_.name, error.what());
   }

@@ -260,6 +260,10 @@ bool DatabaseFile::should_keep_waiting(std::chrono::nanoseconds wait_time) {
 
 storage::SharedFile& DatabaseFile::get_file() { return attachment_->file; }
 
+const storage::LockClient& DatabaseFile::get_lock_client() {
+  return attachment_->store.get_client();
+}
+
 std::uint64_t DatabaseFile::count_free_frames() {
   return attachment_->store.get_catalog().count_free_frames();
 }
@@ -340,6 +344,7 @@ void DatabaseFile::lock_shared(const Activity& activity, Locking locking) {
   const bool may_compare_pages = cache_state_ == CacheState::versioned && !activity.has_statement;
   cache_state_ = std::max(cache_state_, CacheState::unversioned);
   try {
+    join_open_transaction();
     get_file().begin_transaction(may_release_root, lock_file, may_compare_pages);
   } catch (const Error& error) {
     if (error.get_kind() != ErrorKind::disconnected) {
@@ -350,6 +355,18 @@ void DatabaseFile::lock_shared(const Activity& activity, Locking locking) {
   }
   if (!get_file().is_unchanged()) {
     cache_state_ = CacheState::stale;
+  }
+}
+
+// Another socket may belong to another cluster, whose transaction IDs are unrelated.
+void DatabaseFile::join_open_transaction() {
+  for (DatabaseFile* const other : connection_.list_shared_files()) {
+    if (other != this && other->transaction_.is_open() && !other->transaction_.abort_cause &&
+        other->options_.socket_path == options_.socket_path) {
+      attachment_->store.get_client().set_joined_transaction(
+          other->get_lock_client().get_transaction_id());
+      return;
+    }
   }
 }
 

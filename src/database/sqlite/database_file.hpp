@@ -75,10 +75,12 @@ class DatabaseFile : public File {
   };
 
   storage::SharedFile& get_file();
+  const storage::LockClient& get_lock_client();
   std::uint64_t count_free_frames();
   void attach_to_node();
   void begin_transaction();
   void lock_shared(const Activity& activity, Locking locking);
+  void join_open_transaction();
   bool needs_serial_locks(const Activity& activity) const;
   void lock_writer();
   void lock_exclusive();
@@ -111,6 +113,7 @@ class DatabaseFile : public File {
   void synchronize_file(const char* super_journal_path);
   void commit_transaction(const char* super_journal_path);
   void prepare_commit(bool may_renumber);
+  void prepare_serial_commit();
   void store_commit();
   void cancel_commit();
   void finish_commit();

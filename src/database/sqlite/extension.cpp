@@ -4,6 +4,8 @@
 // INTO, which inherits the connection's VFS, and a file with `vfs=interlock-local`.
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "sqlite/database_file.hpp"
@@ -21,7 +23,27 @@ constexpr int kMinSqliteVersion = 3'039'000;  // For sqlite3_db_name().
 
 sqlite3_vfs* get_local_vfs(sqlite3_vfs* vfs) { return static_cast<sqlite3_vfs*>(vfs->pAppData); }
 
+// A program may pass parameters of its own, so only those that look like this VFS's are refused.
+void refuse_unknown_parameters(const char* path) {
+  constexpr std::array<std::string_view, 3> kKnownNames = {"socket", "concurrent", "cache_pages"};
+  constexpr std::array kSimilarPatterns = {"sock%",      "concur%",    "cache_%", "lock_space%",
+                                           "lockspace%", "interlock%", "node",    "node_id"};
+  for (int index = 0; const char* const name = sqlite3_uri_key(path, index); ++index) {
+    const auto matches_name = [name](const char* pattern) {
+      return sqlite3_strlike(pattern, name, 0) == 0;
+    };
+    if (std::ranges::count(kKnownNames, name) == 0 &&
+        std::ranges::any_of(kSimilarPatterns, matches_name)) {
+      throw storage::Error(storage::ErrorKind::unsupported,
+                           fmt::format("the URI parameter {:?} is unknown; the VFS has socket, "
+                                       "concurrent and cache_pages, and uses the lockspace default",
+                                       std::string_view(name)));
+    }
+  }
+}
+
 DatabaseOptions parse_options(const char* path, int flags) {
+  refuse_unknown_parameters(path);
   const char* const socket_path = sqlite3_uri_parameter(path, "socket");
   if (socket_path == nullptr || *socket_path == '\0') {
     throw storage::Error(storage::ErrorKind::unsupported,

@@ -10,8 +10,15 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxBatchSize = 512;
+constexpr std::uint64_t kCacheQuotaDivisor = 4;
+
+constexpr auto kLeaseCheckInterval = 50ms;
 
 bool is_queued(const LockRequest& request) { return request.is_pending && request.was_queued; }
+
+bool is_refused_by_outage(const LockRequest& request) {
+  return request.status == StatusCode::retryable && request.retry_cause == RetryCause::disk_outage;
+}
 
 }  // namespace
 
@@ -21,7 +28,9 @@ LockClient::LockClient(Node& node, std::string name_prefix)
       queue_(get_or_throw(node.create_queue())) {}
 
 Transaction LockClient::begin_transaction(const TransactionOptions& options) {
-  Transaction transaction = get_or_throw(node_.begin_transaction(options));
+  const std::optional<TransactionId> id = std::exchange(joined_id_, std::nullopt);
+  Transaction transaction =
+      get_or_throw(id ? node_.join_transaction(*id, options) : node_.begin_transaction(options));
   transaction_id_ = transaction.get_id();
   return transaction;
 }
@@ -43,9 +52,20 @@ void LockClient::request_all(Transaction* transaction, std::span<LockRequest> re
     for (LockRequest& request : batch) {
       submit_request(transaction, request, options);
     }
-    wait_for_requests(batch, busy_handler);
-    if (limit_handler_ &&
-        std::ranges::count(batch, RetryCause::limit, &LockRequest::retry_cause) != 0) {
+    // The busy handler bounds a wait for the lease, as it does one for a lock.
+    std::optional<Clock::time_point> wait_start_time;
+    while (wait_for_requests(batch, busy_handler, wait_start_time) && wait_start_time &&
+           std::ranges::any_of(batch, is_refused_by_outage)) {
+      for (LockRequest& request : batch) {
+        if (is_refused_by_outage(request)) {
+          submit_request(transaction, request, options);
+        }
+      }
+    }
+    const auto refusal_count =
+        std::ranges::count(batch, RetryCause::limit, &LockRequest::retry_cause);
+    limit_refusal_count_ += refusal_count;
+    if (limit_handler_ && refusal_count != 0) {
       limit_handler_();
     }
     for (const LockRequest& request : batch) {
@@ -61,6 +81,11 @@ LockRequest LockClient::request_one(Transaction* transaction, LockRequest reques
                                     const BusyHandler& busy_handler) {
   request_all(transaction, {&request, 1}, options, busy_handler);
   return request;
+}
+
+bool LockClient::has_room_for_cache() const {
+  const LockUsage usage = get_or_throw(node_.get_lock_usage());
+  return usage.lock_count < usage.max_lock_count / kCacheQuotaDivisor;
 }
 
 void LockClient::sleep_while_pending(std::chrono::nanoseconds timeout) {
@@ -99,18 +124,27 @@ void LockClient::submit_request(Transaction* transaction, LockRequest& request,
   pending_count_ += request.is_pending ? 1 : 0;
 }
 
-void LockClient::wait_for_requests(std::span<LockRequest> requests,
-                                   const BusyHandler& busy_handler) {
-  std::optional<Clock::time_point> queue_time;
+void LockClient::wait_for_conversions() {
+  while (pending_count_ != 0) {
+    receive_events(1h);
+  }
+}
+
+bool LockClient::wait_for_requests(std::span<LockRequest> requests, const BusyHandler& busy_handler,
+                                   std::optional<Clock::time_point>& start_time) {
   std::vector<LockRequest*> expired_requests;
   while (pending_count_ != 0) {
-    if (!busy_handler || !expired_requests.empty() || std::ranges::none_of(requests, is_queued)) {
+    if (!busy_handler || !expired_requests.empty()) {
       receive_events(1h);
       continue;
     }
+    if (std::ranges::none_of(requests, is_queued) && node_.is_lease_valid()) {
+      receive_events(kLeaseCheckInterval);
+      continue;
+    }
     const Clock::time_point now = Clock::now();
-    queue_time = queue_time.value_or(now);
-    if (busy_handler(now - *queue_time)) {
+    start_time = start_time.value_or(now);
+    if (busy_handler(now - *start_time)) {
       sleep_while_pending(1ms);
       continue;
     }
@@ -126,6 +160,7 @@ void LockClient::wait_for_requests(std::span<LockRequest> requests,
       request->status = StatusCode::timeout;
     }
   }
+  return expired_requests.empty();
 }
 
 void LockClient::receive_events(std::chrono::nanoseconds timeout) {

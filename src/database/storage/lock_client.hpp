@@ -9,8 +9,9 @@
 
 namespace interlock::storage {
 
-// Called repeatedly while a request is queued behind another transaction, with the time since it
-// was queued. It may sleep. The request ends with `timeout` once it returns false.
+// Called repeatedly while a request is queued behind another transaction or waits for the node's
+// lease, with the time since that began. It may sleep. The request ends with `timeout` once it
+// returns false.
 using BusyHandler = std::function<bool(std::chrono::nanoseconds wait_time)>;
 
 struct LockRequest {
@@ -30,6 +31,9 @@ class LockClient {
  public:
   LockClient(Node& node, std::string name_prefix);
 
+  // The next begin_transaction() takes part in `id`, so that a deadlock through both is detected.
+  void set_joined_transaction(std::optional<TransactionId> id) { joined_id_ = id; }
+  std::optional<TransactionId> get_transaction_id() const { return transaction_id_; }
   Transaction begin_transaction(const TransactionOptions& options);
   // For locks that end before those of the session's transaction, or in its final checkpoint.
   // Unlike begin_transaction(), it succeeds in the grace period of a leaving node.
@@ -42,7 +46,7 @@ class LockClient {
   LockRequest request_one(Transaction* transaction, LockRequest request,
                           const RequestOptions& options, const BusyHandler& busy_handler = {});
   // Waits until the conversions of convert_down() have ended.
-  void wait_for_conversions() { wait_for_requests({}, {}); }
+  void wait_for_conversions();
   // Returns when the release is visible to every later try-lock.
   void release_and_wait(LockId lock) { throw_if_error(node_.release(lock, {.acknowledge = true})); }
   // For a BusyHandler: a sleep that ends as soon as no request is pending.
@@ -58,13 +62,20 @@ class LockClient {
     throw_if_error(node_.set_value(lock, {reinterpret_cast<const char*>(&value), sizeof(value)}));
   }
 
+  // Whether the locks of all sessions of the node are below the part of max_lock_count that caches
+  // may fill. An idle session has no thread that could release any.
+  bool has_room_for_cache() const;
+  // The number of requests that max_lock_count has refused.
+  std::uint64_t get_limit_refusal_count() const { return limit_refusal_count_; }
   // `handler` runs after a refusal for max_lock_count, and may release locks.
   void set_limit_handler(std::function<void()> handler) { limit_handler_ = std::move(handler); }
 
  private:
   void submit_request(Transaction* transaction, LockRequest& request,
                       const RequestOptions& options);
-  void wait_for_requests(std::span<LockRequest> requests, const BusyHandler& busy_handler);
+  // Returns false if `busy_handler` has ended the wait. Its first call sets `start_time`.
+  bool wait_for_requests(std::span<LockRequest> requests, const BusyHandler& busy_handler,
+                         std::optional<std::chrono::steady_clock::time_point>& start_time);
   void receive_events(std::chrono::nanoseconds timeout);
 
   Node& node_;
@@ -72,7 +83,9 @@ class LockClient {
   const std::string name_prefix_;
   CompletionQueue queue_;
   std::optional<TransactionId> transaction_id_;  // Of the latest begin_transaction().
-  std::size_t pending_count_ = 0;                // Includes the conversions of convert_down().
+  std::optional<TransactionId> joined_id_;
+  std::size_t pending_count_ = 0;  // Includes the conversions of convert_down().
+  std::uint64_t limit_refusal_count_ = 0;
 };
 
 // Returns nothing if `block` is invalid or empty.

@@ -91,6 +91,10 @@ void PageCache::store_pages(std::span<LockedPage* const> pages,
   for (std::size_t index = 0; index < requests.size(); ++index) {
     new_entries[index]->null_lock = requests[index].lock;
   }
+  if (entries_.size() > reserved_size_ && reserved_size_ < capacity_ &&
+      locks_.has_room_for_cache()) {
+    reserved_size_ += kMinCacheSize;
+  }
   evict_excess_pages();
 }
 
@@ -100,7 +104,7 @@ void PageCache::halve_capacity() {
 }
 
 void PageCache::evict_excess_pages() {
-  while (entries_.size() > capacity_) {
+  while (entries_.size() > std::min(capacity_, reserved_size_)) {
     locks_.release_lock(entries_.back().null_lock);
     positions_.erase(entries_.back().page);
     entries_.pop_back();

@@ -44,7 +44,7 @@ class PageCache {
   // Returns the current version and sets page.version, or returns null. The result is valid until
   // the next call.
   const Frame* find_page(LockedPage& page);
-  // Reads at most `capacity` pages into the cache, and sets their versions.
+  // Reads at most kMinCacheSize pages into the cache, and sets their versions.
   void load_pages(std::span<LockedPage* const> pages);
   // Stores frames[index] as the current version of pages[index], and sets that page's version.
   void store_pages(std::span<LockedPage* const> pages, std::span<const LocatedFrame> frames);
@@ -65,6 +65,8 @@ class PageCache {
   LockClient& locks_;
   PageReader& reader_;
   std::size_t capacity_;
+  // Up to `capacity_`, it rises in steps while the node has room for the NL locks.
+  std::size_t reserved_size_ = kMinCacheSize;
   std::list<Entry> entries_;  // The most recently used is first.
   std::unordered_map<PageId, std::list<Entry>::iterator> positions_;
 };

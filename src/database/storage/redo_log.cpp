@@ -36,6 +36,7 @@ RedoLog::RedoLog(Disk& disk, LockClient& locks, Catalog& catalog, PageReader& re
       current_index_(random_() % layout.segment_count) {}
 
 RedoLog::~RedoLog() {
+  locks_.release_lock(overflow_claim_);
   for (const LockId lock : null_locks_) {
     locks_.release_lock(lock);
   }
@@ -58,6 +59,8 @@ RedoLog::PreparedRecord RedoLog::prepare_record(
   frames.reserve(record_size);
   if (is_overflow) {
     frames.push_back(write_overflow_body(disk_, catalog_, segment.first, commit));
+    locks_.release_lock(std::exchange(overflow_claim_, LockId::none));
+    overflow_claim_ = try_claim_overflow(current_index_, Mode::EX);
   } else {
     for (std::uint32_t index = 0; index < record_size; ++index) {
       commit.pages[index].location = segment.first + position + index;
@@ -80,14 +83,37 @@ void RedoLog::checkpoint_if_due() {
   std::optional<std::uint32_t> index = reader_.take_overflow_segment();
   if (std::exchange(is_checkpoint_due_, false)) {
     index = current_index_;
+  } else if (index && is_overflow_claimed(*index)) {
+    index.reset();
   }
-  if (!index) {
-    return;
+  const LockId claim = std::exchange(overflow_claim_, LockId::none);
+  // Another session may hold the segment for the moment that it takes to find the claim.
+  std::optional<LockedSegment> segment;
+  try {
+    segment = index ? lock_segment(*index, {.timeout = claim != LockId::none ? 50ms : 0ms})
+                    : std::nullopt;
+  } catch (const Error&) {
+    locks_.release_lock(claim);
+    throw;
   }
-  if (std::optional<LockedSegment> segment = lock_segment(*index, {.timeout = 0ms})) {
+  locks_.release_lock(claim);
+  if (segment) {
     checkpoint_segment(*segment);
     unlock_segment(*segment);
   }
+}
+
+LockId RedoLog::try_claim_overflow(std::uint32_t index, Mode mode) {
+  return locks_
+      .request_one(nullptr, {.name = std::to_string(index) + "/overflow", .mode = mode},
+                   {.timeout = 0ms})
+      .lock;
+}
+
+bool RedoLog::is_overflow_claimed(std::uint32_t index) {
+  const LockId lock = try_claim_overflow(index, Mode::CR);
+  locks_.release_lock(lock);
+  return lock == LockId::none;
 }
 
 bool RedoLog::checkpoint_all() {
@@ -134,7 +160,12 @@ RedoLog::LockedSegment RedoLog::lock_segment_with_space(std::uint32_t frame_coun
   for (std::uint32_t attempt = 0; std::chrono::steady_clock::now() < deadline; ++attempt) {
     if (auto segment =
             lock_segment(current_index_, {.timeout = attempt < kTryLockCount ? 0ms : 50ms})) {
-      if (segment->used_size + frame_count <= kSegmentSize || checkpoint_segment(*segment)) {
+      const auto is_left_to_writer = [&] {
+        return segment->used_size == kSegmentSize && attempt < kTryLockCount &&
+               is_overflow_claimed(current_index_);
+      };
+      if (segment->used_size + frame_count <= kSegmentSize ||
+          (!is_left_to_writer() && checkpoint_segment(*segment))) {
         return *std::move(segment);
       }
       unlock_segment(*segment);

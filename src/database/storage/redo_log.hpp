@@ -39,7 +39,7 @@ class RedoLog {
   // Commits atomically and durably. After a failure the outcome is unknown.
   void append_record(PreparedRecord record);
   // Empties the segment of the latest commit if it is nearly full, or one whose overflow record has
-  // slowed a read. Call it without page locks.
+  // slowed a read and has no writer left. Call it without page locks.
   void checkpoint_if_due();
   // Empties every segment, and frees the extents of dead writers. Returns false if one was in use.
   bool checkpoint_all();
@@ -47,6 +47,11 @@ class RedoLog {
  private:
   std::optional<LockedSegment> lock_segment(std::uint32_t index, const RequestOptions& options);
   LockedSegment lock_segment_with_space(std::uint32_t frame_count);
+  // The writer of an overflow record *claims* its checkpoint, which takes as long as its commit.
+  // The claim only keeps others from doing that work while they have a choice, and ends with a
+  // process.
+  LockId try_claim_overflow(std::uint32_t index, Mode mode);
+  bool is_overflow_claimed(std::uint32_t index);
   void unlock_segment(LockedSegment& segment);
   bool checkpoint_segment(LockedSegment& segment);
 
@@ -58,6 +63,7 @@ class RedoLog {
   std::mt19937_64 random_;
   std::vector<LockId> null_locks_;  // For each segment. They keep the value blocks.
   std::uint32_t current_index_;
+  LockId overflow_claim_ = LockId::none;
   bool is_checkpoint_due_ = false;
 };
 

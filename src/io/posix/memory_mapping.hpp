@@ -48,6 +48,8 @@ class MemoryMapping {
   }
 
   std::span<std::byte> get_bytes() const { return bytes_; }
+  // The caller unmaps the result.
+  std::span<std::byte> release_bytes() { return std::exchange(bytes_, {}); }
   // Maps another range of the same file, which needs no descriptor: see `old_size` in mremap(2).
   // `offset` counts from this mapping's start, and is positive. Throws std::bad_alloc.
   MemoryMapping map_file_range(std::size_t size, std::size_t offset) const {

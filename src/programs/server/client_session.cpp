@@ -232,19 +232,26 @@ Status ClientSession::roll_back_to(Savepoint savepoint, ReleaseOptions options) 
   return status;
 }
 
-void ClientSession::confirm_exchanges(std::optional<std::string_view> name) {
-  auto& exchanges = unconfirmed_exchanges_;
-  auto [entry, end] =
-      name ? exchanges.equal_range(*name) : std::pair(exchanges.begin(), exchanges.end());
-  for (; entry != end; entry = exchanges.erase(entry)) {
-    confirm_exchange(get_service().queue, entry->second);
+void ClientSession::confirm_exchanges(std::string_view name) {
+  for (auto* const exchanges : {&unsent_exchanges_, &sent_exchanges_}) {
+    for (auto [entry, end] = exchanges->equal_range(name); entry != end;
+         entry = exchanges->erase(entry)) {
+      confirm_exchange(get_service().queue, entry->second);
+    }
+  }
+}
+
+void ClientSession::confirm_sent_exchanges() {
+  for (const auto& [name, lock] : std::exchange(sent_exchanges_, {})) {
+    confirm_exchange(get_service().queue, lock);
   }
 }
 
 void ClientSession::close() {
   record_lock_loss();
   is_closed_ = true;
-  unconfirmed_exchanges_.clear();
+  unsent_exchanges_.clear();
+  sent_exchanges_.clear();
   if (reply_ && std::exchange(reply_->awaits_query, false)) {
     discard_lock_query_result(get_service().queue, id_);
   }
@@ -275,7 +282,8 @@ void ClientSession::fence(bool has_unstarted_command) {
   if (!is_fenced_) {
     reset_transaction();
   }
-  unconfirmed_exchanges_.clear();
+  unsent_exchanges_.clear();
+  sent_exchanges_.clear();
   task_ = Task::report_fence;
   run_fence_report_slice();
 }
@@ -515,7 +523,7 @@ void ClientSession::handle_request_outcome(Event event) {
   const bool is_async = locks_.end_async_request(event.lock);
   if (has_exchanged && !is_closed_ && !locks_.keeps_prior_mode(event.lock)) {
     if (is_async) {
-      unconfirmed_exchanges_.emplace(record->name.get_view(), event.lock);
+      unsent_exchanges_.emplace(record->name.get_view(), event.lock);
     } else {
       confirm_exchange(get_service().queue, event.lock);
     }

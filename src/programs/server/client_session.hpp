@@ -179,8 +179,14 @@ class ClientSession {
 
   // After an ASYNC conversion between CW and PR without KEEP, the lock keeps both modes until the
   // client has read the grant's push, or has sent another request for that name.
-  bool has_unconfirmed_exchanges() const { return !unconfirmed_exchanges_.empty(); }
-  void confirm_exchanges(std::optional<std::string_view> name = std::nullopt);
+  bool has_unconfirmed_exchanges() const {
+    return !unsent_exchanges_.empty() || has_sent_exchanges();
+  }
+  bool has_sent_exchanges() const { return !sent_exchanges_.empty(); }
+  // The socket has accepted the grant of each unconfirmed exchange.
+  void mark_exchanges_sent() { sent_exchanges_.merge(unsent_exchanges_); }
+  void confirm_sent_exchanges();
+  void confirm_exchanges(std::string_view name);
 
   // Events, sliced work and the end of the connection.
 
@@ -263,7 +269,8 @@ class ClientSession {
   std::uint64_t transaction_count_ = 0;
   LockSet locks_;
   SavepointLog savepoints_;
-  std::multimap<std::string, LockId, std::less<>> unconfirmed_exchanges_;  // By name.
+  std::multimap<std::string, LockId, std::less<>> unsent_exchanges_;  // By name.
+  std::multimap<std::string, LockId, std::less<>> sent_exchanges_;
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
   ReleaseOptions release_options_;  // Of the releases in progress.

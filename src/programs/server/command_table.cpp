@@ -65,7 +65,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"CANCEL", " lock_id", 1, 1, run_cancel},
     {"LOCK.REVERT", " lock_id", 1, 1, run_lock_revert},
     {"PAGE.GET", " lock_id", 1, 1, run_page_get},
-    {"PAGE.SET", " lock_id version bytes [ONDISK]", 3, 4, run_page_set, Requirement::request},
+    {"PAGE.SET", " lock_id version bytes [ONDISK]", 3, 4, run_page_set},
     {"PAGE.WRITTEN", " name version", 2, 2, run_page_written},
     {"PAGE.UNWRITTEN", " [previous_name]", 0, 1, run_page_unwritten},
     {"COMMITNUMBER.GET", "", 0, 0, run_commit_number_get},

@@ -111,10 +111,7 @@ void Connection::run_time_slice(bool may_use_engine_thread, std::size_t max_comm
   if (!socket_.is_open()) {
     return;
   }
-  if (session_.has_unconfirmed_exchanges() && session_.get_writer().get_output().is_empty() &&
-      !session_.get_block().is_executing() && socket_.is_output_read()) {
-    session_.confirm_exchanges();
-  }
+  confirm_read_exchanges();
   ServerState& server = session_.get_server();
   pause_ = run_commands(
       [&](Arguments arguments) {
@@ -181,13 +178,36 @@ bool Connection::should_write() {
                                (socket_.has_peeked_input() && !session_.has_pending_reply()));
 }
 
+void Connection::confirm_read_exchanges() {
+  if (session_.has_sent_exchanges() && socket_.is_output_read()) {
+    session_.confirm_sent_exchanges();
+  }
+}
+
 void Connection::write_output() {
   end_write();
   socket_.write_output(session_.get_writer().get_output());
   resume_after_write();
 }
 
+// The kernel tells only whether the client has read all output. So output waits here behind the
+// grant of an exchange until the client has read that, which it must do first in any case.
+void Connection::write_exchange_output() {
+  confirm_read_exchanges();
+  if (session_.has_sent_exchanges() && !session_.has_input_ended() &&
+      !socket_.has_peer_shut_down()) {
+    return;
+  }
+  write_output();
+  if (session_.get_writer().get_output().is_empty() && !session_.get_block().is_executing()) {
+    session_.mark_exchanges_sent();
+  }
+}
+
 void Connection::begin_write() {
+  if (session_.has_unconfirmed_exchanges()) [[unlikely]] {
+    return write_exchange_output();
+  }
   socket_.begin_write(session_.get_writer().get_output());
   resume_after_write();
 }

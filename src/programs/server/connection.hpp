@@ -81,6 +81,8 @@ class Connection {
   void consume_command(std::size_t size);
   void prefetch_commands();
   void end_write();
+  void confirm_read_exchanges();
+  void write_exchange_output();
   void resume_after_write();
   posix::FileDescriptor release_socket();
   bool has_ended();

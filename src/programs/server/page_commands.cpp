@@ -1,6 +1,8 @@
 // The commands on pages and commit numbers.
 #include <fmt/core.h>
 
+#include "protocol/validation.hpp"
+#include "runtime/server_hooks.hpp"
 #include "server/command_arguments.hpp"
 #include "server/commands.hpp"
 
@@ -41,7 +43,6 @@ Progress run_page_get(ClientSession& session, Arguments arguments) {
   return session.await_event(status, std::move(reply));
 }
 
-// A conversion to the held mode attaches the page, and changes nothing else.
 Progress run_page_set(ClientSession& session, Arguments arguments) {
   const Result<LockId> lock = parse_held_lock(session, arguments[0]);
   const Result<PageImage> page =
@@ -49,11 +50,11 @@ Progress run_page_set(ClientSession& session, Arguments arguments) {
   if (!page.is_ok()) {
     return session.reply_with_status(page.get_status());
   }
-  const ReleaseData data{.page = *page};
-  return submit_conversion(
-      session, arguments[0],
-      {.mode = session.get_locks().find_lock(*lock)->held_mode.value_or(Mode::NL),
-       .options = {.release_data = &data}});
+  if (session.get_locks().get_async_requests().contains(*lock)) {
+    return session.reply_with_status(make_pending_request_error(*lock));
+  }
+  return session.reply_with_status(
+      stage_page(session.get_service().queue, *lock, *page, session.get_context()));
 }
 
 Progress run_page_written(ClientSession& session, Arguments arguments) {

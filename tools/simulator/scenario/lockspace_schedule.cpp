@@ -74,8 +74,8 @@ void LockspaceSchedule::check_final_state(CheckedCluster& cluster) {
     }
     for (LockspaceId lockspace = 0; lockspace < table.get_lockspace_count(); ++lockspace) {
       if (const LockspaceUsage& usage = engine.get_lockspace_usage(lockspace);
-          (usage.lock_count | usage.guard_count | usage.pending_request_count |
-           usage.transaction_count) != 0) {
+          (usage.lock_count | usage.guard_count | usage.page_lock_count |
+           usage.pending_request_count | usage.transaction_count) != 0) {
         throw Violation("leak", "lockspace {} is still in use on node {}", lockspace, node);
       }
     }

@@ -82,9 +82,8 @@ class PageRun {
 
   bool has_unwritten_page() const {
     bool has_page = false;
-    visit_nodes(get_running_nodes(), [&](NodeId node) {
-      has_page |= cluster_.get_engine(node).find_next_unwritten_page("").has_value();
-    });
+    visit_nodes(get_running_nodes(),
+                [&](NodeId node) { has_page |= cluster_.get_engine(node).has_unwritten_page(); });
     return has_page;
   }
 
