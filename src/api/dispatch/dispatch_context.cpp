@@ -74,6 +74,13 @@ std::uint64_t DispatchContext::count_client_locks(const Statistics& statistics) 
          (engine.has_pending_acknowledgement() ? 1 : 0);
 }
 
+std::uint64_t DispatchContext::count_locks_in_use(const Statistics& statistics) const {
+  const std::uint64_t count = count_client_locks(statistics);
+  return is_refusing_locks() && engine.get_pending_request_count() == 0
+             ? count - std::min<std::uint64_t>(count, engine.get_null_lock_count())
+             : count;
+}
+
 void DispatchContext::remove_port(const Port& port) {
   upgrades.revoke_offer(port.upgrade_key);
   recovery_handlers.get_feed(port.owner).remove_port(port);

@@ -33,6 +33,8 @@ struct DispatchContext {
   }
   // Counts the locks of the clients, and as one more, the acknowledgements that they await.
   std::uint64_t count_client_locks(const Statistics& statistics) const;
+  // The same for `interlock quiesce`. It omits NL locks once none of them can be converted up.
+  std::uint64_t count_locks_in_use(const Statistics& statistics) const;
   void remove_port(const Port& port);
   MembershipReply get_membership() const;
   // Calls run(), and returns its work_count after the first unit. Each unit counts as an

@@ -47,6 +47,10 @@ Status OperationExecutor::convert_lock() {
       [[unlikely]] {
     return check_user();
   }
+  if (context_.is_refusing_locks() && !binding->has_transaction && operation_.mode != Mode::NL &&
+      get_application_mode(index) == Mode::NL) [[unlikely]] {
+    return {RetryCause::not_member, "the node is quiesced; use another node"};
+  }
   conversion = {.number = operation_.notice_context,
                 .mode = operation_.mode,
                 .prior_mode = get_application_mode(index),

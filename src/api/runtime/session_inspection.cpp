@@ -72,7 +72,7 @@ admin::QuiesceReport set_quiescing(DispatchContext& context, NodeLog& log, bool 
   }
   return {.epoch = engine.get_membership().get_view().epoch,
           .transaction_count = transaction_count,
-          .lock_count = context.count_client_locks(statistics),
+          .lock_count = context.count_locks_in_use(statistics),
           .is_handing_over = engine.get_handover_progress().has_value(),
           .has_unwritten_page = has_unwritten_page};
 }

@@ -222,6 +222,8 @@ class Engine {
   // Every name and global ID of this class is a qualified name of this table.
   const LockspaceTable& get_lockspaces() const;
   // These three need a lockspace of that table.
+  // The part of get_lock_count() that clients hold in NL.
+  std::uint32_t get_null_lock_count() const;
   const LockspaceUsage& get_lockspace_usage(LockspaceId lockspace) const;
   LockspaceLimits get_lockspace_limits(LockspaceId lockspace) const;
   bool is_thrashing(LockspaceId lockspace) const;

@@ -20,6 +20,12 @@ bool is_application_write_lock(const LockRecord& record) {
          is_at_least(record.held_mode.value_or(Mode::NL), Mode::CW);
 }
 
+// The locks of pages and of orphans have no notice context.
+bool is_client_null_lock(const LockRecord& record) {
+  return record.owner == LockOwner::application && record.held_mode == Mode::NL &&
+         record.notice_context != nullptr;
+}
+
 }  // namespace
 
 LockIndex LockTable::create_lock(std::string_view name, RangeView range) {
@@ -39,6 +45,7 @@ void LockTable::assign_lock(LockIndex lock, const LockRequest& request, PoolInde
   ++usages_[get_lockspace(lock)].lock_count;
   write_lock_count_ += is_application_write_lock(record) ? 1 : 0;
   record.notice_context = request.notice_target.context;
+  null_lock_count_ += is_client_null_lock(record) ? 1 : 0;
   set_notice_queue(lock, request.notice_target.queue);
   create_request(lock, request.mode, request.options, request.target);
   set_transaction(lock, transaction);
@@ -69,7 +76,9 @@ void LockTable::record_held_mode(LockRecord& record, Mode mode) {
     record.binding.notified_modes = 0;
   }
   write_lock_count_ -= is_application_write_lock(record) ? 1 : 0;
+  null_lock_count_ -= is_client_null_lock(record) ? 1 : 0;
   record.held_mode = mode;
+  null_lock_count_ += is_client_null_lock(record) ? 1 : 0;
   write_lock_count_ += is_application_write_lock(record) ? 1 : 0;
   (record.request != 0 ? requests_[record.request].grant_time_ms_ : record.request.word_) =
       get_wrapping_milliseconds(context_.now);
@@ -116,6 +125,7 @@ void LockTable::mark_released(LockIndex lock, PoolIndex acknowledgement) {
   if (record.owner == LockOwner::application) {
     --usages_[get_lockspace(lock)].lock_count;
     write_lock_count_ -= is_application_write_lock(record) ? 1 : 0;
+    null_lock_count_ -= is_client_null_lock(record) ? 1 : 0;
     context_.observer->handle_lock_end(record.notice_context);
   }
   record.owner = check_transition(record.owner, LockOwner::none);
@@ -130,6 +140,7 @@ void LockTable::mark_abandoned(PoolIndex lock) {
     extension.has_staged_value = false;
   });
   set_notice_queue(lock, 0);
+  null_lock_count_ -= is_client_null_lock(locks_[lock]) ? 1 : 0;
   context_.observer->handle_lock_end(std::exchange(locks_[lock].notice_context, nullptr));
 }
 

@@ -195,6 +195,8 @@ class LockTable {
   // Whether a lock that is_owned() holds CW or a higher mode. Reads only the transactions, and the
   // remaining locks of those that have ended.
   bool has_owned_write_lock() const;
+  // The locks of clients that hold NL.
+  std::uint32_t get_null_lock_count() const { return null_lock_count_; }
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   // The requests that no master has queued yet, by RequestRecord::dispatch_time.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
@@ -256,7 +258,8 @@ class LockTable {
 
   const NodeContext& context_;
   Pool<LockRecord> locks_;
-  std::uint32_t write_lock_count_ = 0;            // The application's, in CW or a higher mode.
+  std::uint32_t write_lock_count_ = 0;  // The application's, in CW or a higher mode.
+  std::uint32_t null_lock_count_ = 0;
   SparseArray<FencingToken> transaction_tokens_;  // Of the locks that have a transaction.
   Pool<LockExtension> extensions_;
   Pool<RequestRecord> requests_;

@@ -156,6 +156,22 @@ TEST_F(PageTransferTest, LockMessagePassesThePagesBeyondTheWindow) {
   EXPECT_EQ(std::ranges::count(results_, PageState::current, &PageResult::state), kPageCount);
 }
 
+TEST_F(PageTransferTest, ExpiredReadsDoNotDelayLaterOnes) {
+  constexpr std::size_t kPageCount = 2000;  // One round trip each, which is 4 s.
+  std::vector<LockId> locks;
+  for (std::size_t index = 0; index < kPageCount; ++index) {
+    const std::string name = fmt::format("@0/page/{}", index);
+    pass_page(1, acquire_lock(1, name, Mode::EX), kMaxPageSize);
+    locks.push_back(acquire_lock(2, name, Mode::PR));
+  }
+  for (const LockId lock : locks) {
+    start_read(2, lock);
+  }
+  wait_until([this] { return results_.size() == kPageCount; });
+  EXPECT_GT(std::ranges::count(results_, PageState::unknown, &PageResult::state), kPageCount / 2);
+  EXPECT_EQ(read_page(2, locks[kPageCount / 2]).state, PageState::current);
+}
+
 // The recovery may need the page, so a release must not wait for that recovery.
 TEST_F(PageTransferTest, GuardIsGrantedWhileItsResourceIsFrozen) {
   std::vector<LockId> locks(100);
