@@ -83,21 +83,22 @@ class EvictionDecider {
     if (refused_nodes_[node] == 0) {
       return false;
     }
+    // The firewall that cut this node off from the disk may also have caused the refusal.
+    if (input_.peers.has_refused_in_own_lapse(node) &&
+        is_outage_tolerated(node, input_.heartbeats.get_age(node))) {
+      return false;
+    }
     const NodeMask stopped_nodes = select_peers([&](NodeId peer) {
       return input_.heartbeats.get_age(peer) >= input_.timing.get_crash_threshold();
     });
-    const NodeMask reached_nodes =
-        input_.peers.get_nodes_active_since_refusal(node, nodes_ & ~input_.own_slot.refusing_nodes);
-    // A firewall may have cut every node off from the disk and from this node.
-    const bool may_share_outage = reached_nodes == 0 &&
-                                  input_.peers.has_refused_since_own_lapse(node) &&
-                                  is_outage_tolerated(node, input_.heartbeats.get_age(node));
-    if ((stopped_nodes & get_node_bit(node)) != 0 && !may_share_outage &&
+    if ((stopped_nodes & get_node_bit(node)) != 0 &&
         (established_nodes_ & ~stopped_nodes & ~refused_nodes_[node]) == 0) {
       return true;
     }
     // A member that this node has heard from may be established before its slot says so.
     const NodeMask voters = established_nodes_ | (input_.own_slot.contacted_nodes & nodes_);
+    const NodeMask reached_nodes =
+        input_.peers.get_nodes_active_since_refusal(node, nodes_ & ~input_.own_slot.refusing_nodes);
     const NodeMask refused_nodes =
         refused_nodes_[node] & established_nodes_ & (own_bit_ | reached_nodes);
     return 2 * std::popcount(refused_nodes) > std::popcount(voters);

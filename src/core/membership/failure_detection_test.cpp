@@ -236,6 +236,21 @@ TEST_P(FailureDetectionTest, FirstNodeThatRegainsDiskBehindRefusalsEvictsNobody)
   expect_stable_members(kAllNodes, 0);
 }
 
+// NODE-120. The links among one to seven nodes stay open, and these regain the disk first.
+TEST_P(FailureDetectionTest, ConnectedGroupThatRegainsDiskBehindRefusalsEvictsNobody) {
+  form_cluster();
+  const NodeMask group = get_first_nodes(1 + GetParam() % 7);
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::refusing);
+  cluster_.set_links(group, group, LinkState::open);
+  cluster_.nodes_without_disk = kAllNodes;
+  cluster_.run_for(500ms);
+  cluster_.nodes_without_disk = kAllNodes & ~group;
+  cluster_.run_for(300ms);
+  cluster_.nodes_without_disk = 0;
+  cluster_.set_links(kAllNodes, kAllNodes, LinkState::open);
+  expect_stable_members(kAllNodes, 0);
+}
+
 TEST_P(FailureDetectionTest, OneWayLinkFailureEvictsHigherNode) {
   form_cluster();
   const bool is_upward = GetParam() % 2 == 0;

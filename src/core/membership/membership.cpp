@@ -293,10 +293,7 @@ HeartbeatSlot MembershipAgent::make_own_slot(MonotonicTime now) const {
 void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& request,
                                      const ControlReply& reply) {
   if (request.operation == ControlOperation::write_heartbeat) {
-    if (lease_.is_renewal_interrupted(now, timing_.get_outage_threshold())) {
-      heartbeats_.record_own_lapse();
-      peers_.record_own_lapse();
-    }
+    detect_own_lapse(now);
     lease_.record_renewal(now, request.send_time);
   } else if (request.operation == ControlOperation::fence) {
     for (const MemberId member : fencer_.record_fence(now, request.target, reply.renewal_age,
@@ -316,12 +313,20 @@ void MembershipAgent::dispatch_reply(MonotonicTime now, const PendingControl& re
   }
 }
 
+void MembershipAgent::detect_own_lapse(MonotonicTime now) {
+  if (lease_.is_renewal_interrupted(now, timing_.get_outage_threshold())) {
+    heartbeats_.record_own_lapse();
+    peers_.record_own_lapse();
+  }
+}
+
 void MembershipAgent::receive_heartbeats(MonotonicTime now, MonotonicTime send_time,
                                          const ControlReply& reply) {
   if (has_joined() && (!lease_.is_valid(now) ||
                        lease_.is_renewal_interrupted(now, timing_.get_outage_threshold()))) {
     heartbeats_.restart_observation();  // What stops this node's renewals may stop the others'.
   }
+  detect_own_lapse(now);  // This reply may precede that of the first renewal.
   heartbeats_.record_read(now, send_time, reply.heartbeats);
   fencer_.record_read(now, reply);
   join_policy_.record_disk_read(now, send_time);

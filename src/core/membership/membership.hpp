@@ -198,6 +198,7 @@ class MembershipAgent {
                               std::string_view payload);
   // Throws WrongDiskError.
   void dispatch_reply(MonotonicTime now, const PendingControl& request, const ControlReply& reply);
+  void detect_own_lapse(MonotonicTime now);
   void receive_heartbeats(MonotonicTime now, MonotonicTime send_time, const ControlReply& reply);
   bool has_contacted_older_members() const;
   void plan_evictions(MonotonicTime now);

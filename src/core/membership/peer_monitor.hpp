@@ -15,6 +15,7 @@ class PeerMonitor {
   void reset_node(MonotonicTime now, NodeId node) {
     record_activity(now, node);
     contacted_nodes_ &= ~get_node_bit(node);
+    outage_nodes_ &= ~get_node_bit(node);
   }
 
   void record_activity(MonotonicTime now, NodeId node) {
@@ -24,7 +25,6 @@ class PeerMonitor {
       reconnection_times_[node] = now;
       refusing_nodes_ &= ~get_node_bit(node);
       interrupted_nodes_ &= ~get_node_bit(node);
-      outage_nodes_ &= ~get_node_bit(node);
     }
   }
 
@@ -48,9 +48,10 @@ class PeerMonitor {
   }
 
   // This node has regained the disk.
-  void record_own_lapse() { outage_nodes_ = interrupted_nodes_; }
-  // Whether `node` was refusing by then, and has sent no message since.
-  bool has_refused_since_own_lapse(NodeId node) const {
+  void record_own_lapse() { outage_nodes_ |= interrupted_nodes_; }
+  // Whether `node` was refusing in a lapse. Its next message does not end that, since a refusal
+  // from before the end of the outage may still arrive.
+  bool has_refused_in_own_lapse(NodeId node) const {
     return (outage_nodes_ & get_node_bit(node)) != 0;
   }
 

@@ -25,7 +25,7 @@ bool is_last_undrained_member(const MembershipRecord& record, NodeId node) {
 }
 
 bool must_postpone_drain(const MembershipRecord& record, NodeId node) {
-  return must_keep_shards(record, node) &&
+  return record.needs_recovery() &&
          (record.make_view().get_directory_nodes() & get_node_bit(node)) != 0;
 }
 
