@@ -260,3 +260,20 @@ def test_lock_log_is_discarded_only_without_a_running_member():
         cluster.start_node(0)
         assert exchange_data(cluster.connect(0), b"two")[0] == b"one"
         assert list_global_ids(cluster.connect(0)) == ["second"]
+
+
+def test_reset_refuses_settings_that_are_older_than_a_stamp():
+    with start_voter_cluster(2) as cluster:
+        assert cluster.stop_node(0) == 0
+        cluster.run_operator("lockspace", "create", "sales", "--users", "all")
+        exchange_data(cluster.connect(1), b"one")
+        cluster.kill_nodes(1)
+        with open(cluster.directory / "disk.dev", "r+b") as device:
+            device.seek((512 << 10) + 4096 + 32)  # A node of 0.5.0 pads its stamp with zeros.
+            device.write(bytes(4096 - 32))
+        revert_voters(cluster, [b""] * len(VOTER_IDS))
+        arguments = ("reset-voters", "--highest-token", 0)
+        assert "lacks the current lockspaces" in cluster.run_operator(*arguments, status=2).stderr
+        cluster.run_operator(*arguments, "--accept-lost-settings")
+        cluster.start_node(0)
+        assert exchange_data(cluster.connect(0), b"two")[0] == b"one"

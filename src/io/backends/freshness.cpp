@@ -85,7 +85,8 @@ class BlockingVoters {
             .read_record =
                 [this] {
                   return run_request([this](auto callback) {
-                    voters_->submit_request({.operation = ControlOperation::read_record}, callback);
+                    voters_->submit_request({.operation = ControlOperation::read_record},
+                                            std::move(callback));
                   });
                 },
             .is_fenced_by_voters = [this](MemberId member) -> Result<bool> {
@@ -97,7 +98,8 @@ class BlockingVoters {
 
  private:
   Result<ControlReply> exchange_stamps(MemberId issuer) {
-    return run_request([&](auto callback) { voters_->exchange_stamps(issuer, {}, callback); });
+    return run_request(
+        [&](auto callback) { voters_->exchange_stamps(issuer, {}, std::move(callback)); });
   }
 
   Result<ControlReply> run_request(

@@ -113,7 +113,7 @@ void StampedBackend::submit_request(ControlRequest request, ReplyCallback callba
 }
 
 void StampedBackend::submit_join(ControlRequest request, ReplyCallback callback) {
-  stamper_.request_comparison(
+  stamper_.get_comparator().request_comparison(
       [this, swap = std::move(request), reply = std::move(callback)](const Status& status) {
         if (status.is_ok()) {
           voters_->submit_request(swap, reply);
@@ -124,11 +124,12 @@ void StampedBackend::submit_join(ControlRequest request, ReplyCallback callback)
 }
 
 void StampedBackend::submit_member_change(ControlRequest request, ReplyCallback callback) {
-  const auto is_deferred = [this](std::uint64_t request_id, const ReplyCallback& reply) {
-    if (stamper_.has_compared()) {
+  const MemberId self = request.issuer;
+  const auto is_deferred = [this, self](std::uint64_t request_id, const ReplyCallback& reply) {
+    if (stamper_.get_comparator().has_compared()) {
       return false;
     }
-    stamper_.schedule_comparison();
+    stamper_.get_comparator().schedule_comparison(self);
     reply({request_id, ControlOutcome::unavailable, 0,
            "the restarted voters are being compared with the storage"});
     return true;
@@ -137,13 +138,13 @@ void StampedBackend::submit_member_change(ControlRequest request, ReplyCallback 
     return;
   }
   const bool is_renewal = request.operation == ControlOperation::write_heartbeat;
-  voters_->submit_request(std::move(request), [this, is_deferred, is_renewal,
+  voters_->submit_request(std::move(request), [this, self, is_deferred, is_renewal,
                                                finish = std::move(callback)](ControlReply reply) {
     if (reply.outcome != ControlOutcome::fenced && is_deferred(reply.id, finish)) {
       return;
     }
     if (is_renewal && reply.outcome == ControlOutcome::ok) {
-      observe_renewal();
+      observe_renewal(self);
     }
     finish(std::move(reply));
   });
@@ -151,10 +152,10 @@ void StampedBackend::submit_member_change(ControlRequest request, ReplyCallback 
 
 // Voters that were reverted with their memory keep their runs. The lease does not wait for this
 // comparison, since a node that pauses during a stall of the storage would then be evicted.
-void StampedBackend::observe_renewal() {
+void StampedBackend::observe_renewal(MemberId self) {
   const MonotonicTime now = posix::read_boot_clock();
   if (now - lease_period_ > std::exchange(renewal_time_, now)) {
-    stamper_.schedule_comparison();
+    stamper_.get_comparator().schedule_comparison(self);
   }
 }
 

@@ -28,7 +28,7 @@ class StampedBackend final : public shared_storage::StorageBackend,
   void submit_request(ControlRequest request, ReplyCallback callback) override;
   void submit_join(ControlRequest request, ReplyCallback callback);
   void submit_member_change(ControlRequest request, ReplyCallback callback);
-  void observe_renewal();
+  void observe_renewal(MemberId self);
   std::string describe_delay() const override { return voters_->describe_delay(); }
   void fence_writer(MemberId target, CompletionCallback callback) override;
   // Returns whether it has run `callback`.

@@ -9,14 +9,12 @@
 #include "backends/storage_settings.hpp"
 #include "base/retry_cause.hpp"
 #include "base/status_macros.hpp"
-#include "base/text.hpp"
 #include "posix/signals.hpp"
 #include "protocol/codec.hpp"
 
 namespace interlock::backends {
 namespace {
 
-using arbiter::RecordPosition;
 using arbiter::Stamp;
 using arbiter::Stamps;
 using shared_storage::Area;
@@ -62,6 +60,7 @@ Stamper::Stamper(const ClusterConfig& config, NodeId node, shared_storage::DataS
       own_file_(config.find_node(node)->pid_file, cluster_id_),
       issuer_(make_member_id(node, 0)),
       device_(store.open_device(Area::stamps, issuer_)),
+      comparator_(config, node, store, voters, std::bind_front(&Stamper::record_refusal, this)),
       thread_(posix::start_thread_without_signals([this] {
         pthread_setname_np(pthread_self(), "interlock-stamp");
         run_steps();
@@ -70,6 +69,7 @@ Stamper::Stamper(const ClusterConfig& config, NodeId node, shared_storage::DataS
 Stamper::~Stamper() { stop_thread(); }
 
 void Stamper::stop_thread() {
+  comparator_.stop_thread();
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
@@ -79,18 +79,6 @@ void Stamper::stop_thread() {
     thread_.join();
   }
   device_.reset();
-}
-
-void Stamper::request_comparison(Callback callback) {
-  const std::lock_guard lock(mutex_);
-  comparison_callback_ = std::move(callback);
-  state_changed_.notify_one();
-}
-
-void Stamper::schedule_comparison() {
-  const std::lock_guard lock(mutex_);
-  is_comparison_due_ = true;
-  state_changed_.notify_one();
 }
 
 void Stamper::observe_record(MemberId self, std::uint64_t revision,
@@ -127,8 +115,8 @@ std::optional<ControlReply> Stamper::get_refusal() const {
 
 std::string Stamper::describe_wait() const {
   const std::lock_guard lock(mutex_);
-  if (is_admitted_ || (!membership_.is_member && !comparison_callback_)) {
-    return {};
+  if (is_admitted_ || !membership_.is_member) {
+    return comparator_.describe_wait();
   }
   return wait_cause_.empty() ? "waiting for the storage" : wait_cause_;
 }
@@ -174,7 +162,7 @@ Duration Stamper::get_oldest_flush_age() const {
 }
 
 bool Stamper::has_work() const {
-  return comparison_callback_ || is_comparison_due_ || !flushes_.empty() ||
+  return !flushes_.empty() ||
          (membership_.is_member && membership_.position != confirmed_stamp_.position);
 }
 
@@ -185,9 +173,8 @@ void Stamper::run_steps() {
     if (is_stopping_) {
       break;
     }
-    const bool needs_comparison = comparison_callback_ || is_comparison_due_;
     lock.unlock();
-    const Status status = needs_comparison ? run_comparison() : run_stamp();
+    const Status status = run_stamp();
     lock.lock();
     wait_cause_ = status.get_message();
     if (!status.is_ok()) {
@@ -197,26 +184,6 @@ void Stamper::run_steps() {
   }
   lock.unlock();
   store_own_stamp(/*is_durable=*/true);
-}
-
-// A failed attempt is not repeated here, so that it delays no flush. The next request does that.
-Status Stamper::run_comparison() {
-  std::unique_lock lock(mutex_);
-  const bool is_due = std::exchange(is_comparison_due_, false) || !has_compared();
-  lock.unlock();
-  const std::uint64_t restart_count = voters_.get_restart_count();
-  Status status = is_due ? compare_sides() : Status();
-  record_refusal(status);
-  if (is_due && status.is_ok()) {
-    compared_restart_count_ = restart_count;
-  }
-  lock.lock();
-  const Callback callback = std::exchange(comparison_callback_, nullptr);
-  lock.unlock();
-  if (callback) {
-    callback(status);
-  }
-  return status;
 }
 
 Status Stamper::run_stamp() {
@@ -246,42 +213,6 @@ Status Stamper::run_stamp() {
     }
   }
   return status;
-}
-
-Status Stamper::compare_sides() {
-  const Stamp own_stamp = arbiter::find_stamp(own_file_.load_stamps(), node_);
-  const Result<RecordPosition> position = verify_freshness(
-      {.read_voter_stamps = [this] { return read_voter_stamps({}); },
-       .read_stamp_area = [this] { return read_slots(0, kMaxNodeCount); },
-       .read_record =
-           [this] {
-             voters_.submit_request({.operation = ControlOperation::read_record, .issuer = issuer_},
-                                    make_result_callback(reply_));
-             return wait_for_reply();
-           },
-       .is_fenced_by_voters = std::bind_front(&Stamper::is_fenced_by_voters, this)},
-      cluster_id_);
-  INTERLOCK_RETURN_IF_ERROR(position.get_status());
-  if (own_stamp.position > *position) {
-    return make_reversion_error(*position, escape_bytes(own_file_.get_path().native()),
-                                own_stamp.position);
-  }
-  // This finds voters that were reverted with the storage. A later record may be that of a reset.
-  return own_stamp.position == *position && own_stamp.writer != MemberId::none
-             ? verify_slots({own_stamp})
-             : Status();
-}
-
-Result<bool> Stamper::is_fenced_by_voters(MemberId member) {
-  voters_.exchange_stamps(member, {}, make_result_callback(reply_));
-  std::optional<ControlReply> reply = wait_for_result(reply_);
-  if (!reply) {
-    return make_stopped_status();
-  }
-  if (reply->outcome == ControlOutcome::unavailable) {
-    return make_wait_status(std::move(reply->bytes));
-  }
-  return reply->outcome == ControlOutcome::fenced;
 }
 
 Status Stamper::verify_before_stamp(const Membership& membership) {
@@ -390,7 +321,7 @@ void Stamper::record_refusal(const Status& status) {
   }
   if (status.get_code() == kStaleCode) {
     refusal_ = {.outcome = ControlOutcome::wrong_disk, .bytes = status.get_message()};
-  } else if (status.get_code() == StatusCode::fenced && get_incarnation_number(issuer_) != 0) {
+  } else if (status.get_code() == StatusCode::fenced && membership_.self != MemberId::none) {
     refusal_ = {.outcome = ControlOutcome::fenced};
   }
 }

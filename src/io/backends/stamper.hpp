@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "backends/comparator.hpp"
 #include "config/cluster_config.hpp"
 #include "membership/membership_record.hpp"
 #include "shared_storage/data_store.hpp"
@@ -26,7 +27,7 @@ namespace interlock::backends {
 //   4. An incarnation is admitted to the storage once each older one is fenced or has a stamp
 //      there, and one of the latter, if any, has stamped its join. So all use one copy.
 //
-// Thread-safe. One thread runs every step, and all callbacks.
+// Thread-safe. One thread writes the stamps, and completes the flushes.
 class Stamper {
  public:
   using Callback = std::function<void(Status)>;
@@ -38,13 +39,7 @@ class Stamper {
   ~Stamper();
   void stop_thread();
 
-  // Runs `callback` once both sides have been compared, or an attempt has failed. It replaces a
-  // callback that still waits.
-  void request_comparison(Callback callback);
-  // Requests a comparison, for which nothing waits.
-  void schedule_comparison();
-  // Whether the condition of invariant 3 holds.
-  bool has_compared() const { return compared_restart_count_ == voters_.get_restart_count(); }
+  Comparator& get_comparator() { return comparator_; }
   // `self` is MemberId::none before the join.
   void observe_record(MemberId self, std::uint64_t revision, const MembershipRecord& record);
   void observe_fence(MemberId target);
@@ -83,10 +78,7 @@ class Stamper {
   void run_steps();
   bool has_work() const;
   // Each of these returns `timeout` if it only has to be repeated.
-  Status run_comparison();
   Status run_stamp();
-  Status compare_sides();
-  Result<bool> is_fenced_by_voters(MemberId member);
   Status verify_before_stamp(const Membership& membership);
   Status verify_admission(const Membership& membership);
   Status write_stamp(const Membership& membership);
@@ -130,8 +122,6 @@ class Stamper {
   std::recursive_mutex completion_mutex_;  // Held during a flush's callback. It precedes mutex_.
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
-  Callback comparison_callback_;
-  bool is_comparison_due_ = false;
   Membership membership_;
   std::vector<MemberId> fences_;  // Those that this node has completed.
   std::list<Flush> flushes_;
@@ -142,7 +132,7 @@ class Stamper {
   std::string wait_cause_;
   bool is_stopping_ = false;
   std::atomic<bool> is_admitted_ = false;
-  std::atomic<std::uint64_t> compared_restart_count_ = UINT64_MAX;
+  Comparator comparator_;
   std::thread thread_;
 };
 

@@ -14,9 +14,6 @@
 namespace interlock::cli {
 namespace {
 
-// Assumed to be lost in addition to the updates that the state files and the nodes know of.
-constexpr std::uint64_t kUnrecordedUpdateCount = 10'000;
-
 MembershipRecord decode_image_record(const ClusterConfig& config, const disk::Record& record) {
   return record.revision != 0
              ? decode_record(record.bytes)

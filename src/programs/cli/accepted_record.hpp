@@ -7,6 +7,9 @@
 
 namespace interlock::cli {
 
+// Assumed to be lost in addition to the updates that the state files and the nodes know of.
+inline constexpr std::uint64_t kUnrecordedUpdateCount = 10'000;
+
 // Edits `metadata`, which is about to be accepted. Evicts its members, as after a crash of all.
 // Skips and fences the epochs that any image of the cluster may have used up to the survey or
 // `highest_token`.

@@ -89,32 +89,25 @@ CommandRunner define_confirm_voters_command(CLI::App& command) {
   });
 }
 
-// Gives `survey` the settings and the epochs of the storage. Returns the lockspaces whose user
-// lists are lost, or nothing if neither a node nor the storage has the settings.
-std::optional<std::vector<std::string>> add_storage_evidence(const ClusterConfig& config,
-                                                             std::string_view stamp_area,
-                                                             VoterResetSurvey& survey) {
-  const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
-      voter::decode_stamp_table(stamp_area, shared_storage::kStampSlotSize, config.cluster_id));
-  survey.highest_token = std::max(
-      survey.highest_token, FencingToken{stamped_position.epoch} << FencingClock::kCounterBitCount);
+// Gives `survey` the settings of the storage, whose newest stamp has `stamped_position`. Returns
+// the lockspaces whose user lists are lost.
+std::vector<std::string> add_storage_settings(const ClusterConfig& config,
+                                              const backends::StorageSettings& settings,
+                                              arbiter::RecordPosition stamped_position,
+                                              VoterResetSurvey& survey) {
   admin::StoredRecord& newest = survey.nodes.newest_record;
-  const auto settings = backends::find_newest_settings(stamp_area, config.cluster_id);
   std::vector<std::string> closed_names;
-  if (!settings) {
-    return newest.revision != 0 ? std::optional(closed_names) : std::nullopt;
-  }
-  MembershipRecord stored{.protocol_version = settings->protocol_version,
-                          .lockspaces = {settings->lockspaces}};
-  if (arbiter::RecordPosition{newest.record.epoch, newest.revision} >= settings->position) {
-    if (settings->position < stamped_position) {  // Nodes of 0.5.0 have written since.
+  MembershipRecord stored{.protocol_version = settings.protocol_version,
+                          .lockspaces = {settings.lockspaces}};
+  if (arbiter::RecordPosition{newest.record.epoch, newest.revision} >= settings.position) {
+    if (settings.position < stamped_position) {  // Nodes of 0.5.0 have written since.
       return closed_names;
     }
     carry_over_settings(newest.record, stored);
   } else {
-    for (LockspaceId id = 0; id < settings->lockspaces.get_lockspace_count(); ++id) {
-      if ((settings->closed_lockspaces & get_lockspace_bit(id)) != 0) {
-        closed_names.push_back(settings->lockspaces.get_definition(id).name);
+    for (LockspaceId id = 0; id < settings.lockspaces.get_lockspace_count(); ++id) {
+      if ((settings.closed_lockspaces & get_lockspace_bit(id)) != 0) {
+        closed_names.push_back(settings.lockspaces.get_definition(id).name);
       }
     }
   }
@@ -126,11 +119,10 @@ std::optional<std::vector<std::string>> add_storage_evidence(const ClusterConfig
   return closed_names;
 }
 
-Status fence_configured_nodes(const ClusterConfig& config, const disk::ImageMetadata& metadata,
+Status fence_configured_nodes(const ClusterConfig& config, std::uint32_t incarnation_number,
                               backends::OperatorStorage& storage) {
   for (const NodeConfig& node : config.nodes) {
-    INTERLOCK_RETURN_IF_ERROR(
-        storage.fence_writer(make_member_id(node.id, metadata.fences[node.id])));
+    INTERLOCK_RETURN_IF_ERROR(storage.fence_writer(make_member_id(node.id, incarnation_number)));
   }
   return {};
 }
@@ -141,11 +133,7 @@ std::string format_voter_reset(const Json& report) {
           ? "The voters have a new membership record, in which every node is fenced.\n"
           : "The voters have a new membership record, and give no earlier incarnation a lease. The "
             "first node that joins fences them on the storage.\n";
-  if (report["closed_lockspaces"].is_null()) {
-    text +=
-        "Neither a node nor the storage has a protocol version or lockspaces, since only nodes of "
-        "0.5.0 or earlier have used it. The first node that joins selects the version.\n";
-  } else if (!report["closed_lockspaces"].empty()) {
+  if (!report["closed_lockspaces"].empty()) {
     text += fmt::format(
         "The storage had no room for the user lists of these lockspaces, which admit no user until "
         "`interlock lockspace set --users`: {}\n",
@@ -156,7 +144,7 @@ std::string format_voter_reset(const Json& report) {
 
 // As an accepted image does, the new record skips every epoch that the lost one may have used.
 Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
-                    std::optional<FencingToken> highest_token) {
+                    std::optional<FencingToken> highest_token, bool accepts_lost_settings) {
   INTERLOCK_RETURN_IF_ERROR(require_voters(config));
   Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
   INTERLOCK_RETURN_IF_ERROR(survey.get_status());
@@ -168,16 +156,40 @@ Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
                         "command {}. Run it on a node's host",
                         stamp_area.get_status().get_message())};
   }
-  const auto closed_names =
-      add_storage_evidence(config, stamp_area.is_ok() ? *stamp_area : "", *survey);
+  const std::string area = stamp_area.is_ok() ? *stamp_area : "";
+  const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
+      voter::decode_stamp_table(area, shared_storage::kStampSlotSize, config.cluster_id));
+  const auto settings = backends::find_newest_settings(area, config.cluster_id);
+  const admin::StoredRecord& newest = survey->nodes.newest_record;
+  if (std::max(arbiter::RecordPosition{newest.record.epoch, newest.revision},
+               settings ? settings->position : arbiter::RecordPosition()) < stamped_position &&
+      !accepts_lost_settings) {
+    return {StatusCode::invalid_argument,
+            "nodes of 0.5.0 have used the storage last, so it lacks the current lockspaces and "
+            "protocol version, and no running node has them. If neither has changed since a node "
+            "of a later release last ran, or the cluster has never had a lockspace, add "
+            "--accept-lost-settings. Otherwise that option lifts the lost permissions, and the "
+            "prepared locks of a lost lockspace exclude nothing"};
+  }
+  const std::vector<std::string> closed_names =
+      settings ? add_storage_settings(config, *settings, stamped_position, *survey)
+               : std::vector<std::string>();
+  survey->nodes.highest_epoch = std::max(survey->nodes.highest_epoch, stamped_position.epoch);
   disk::ImageMetadata metadata;
   INTERLOCK_RETURN_IF_ERROR(reset_voter_states(config, *survey, metadata, options.get_timeout()));
+  // Every later reset skips more epochs beyond these stamps, whatever its --highest-token is. So
+  // this fence never covers one of its incarnations.
+  const auto fenced_number = static_cast<std::uint32_t>(
+      std::min<std::uint64_t>(metadata.fences[0], stamped_position.epoch + kUnrecordedUpdateCount));
   const bool is_fenced =
-      stamp_area.is_ok() && fence_configured_nodes(config, metadata, storage).is_ok();
+      stamp_area.is_ok() && fence_configured_nodes(config, fenced_number, storage).is_ok() &&
+      fenced_number >=
+          std::max<std::uint64_t>(survey->nodes.highest_epoch,
+                                  survey->highest_token >> FencingClock::kCounterBitCount);
   print_report(options,
                {{"revision", metadata.record.revision},
                 {"is_storage_fenced", is_fenced},
-                {"closed_lockspaces", closed_names ? Json(*closed_names) : Json()}},
+                {"closed_lockspaces", closed_names}},
                format_voter_reset);
   return {};
 }
@@ -190,8 +202,12 @@ CommandRunner define_reset_voters_command(CLI::App& command) {
                   "The highest fencing token that your storage has seen; needed if no node runs")
       ->type_name("TOKEN")
       ->check(CLI::NonNegativeNumber);
+  auto accepts_lost_settings = std::make_shared<bool>();
+  command.add_flag("--accept-lost-settings", *accepts_lost_settings,
+                   "Continue although the storage may lack the current lockspaces");
   return define_operator_command(command, *options, [=](admin::ClusterClient& client) {
-    return report_status(reset_voters(*options, client.get_config(), *highest_token));
+    return report_status(
+        reset_voters(*options, client.get_config(), *highest_token, *accepts_lost_settings));
   });
 }
 
