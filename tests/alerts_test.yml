@@ -22,8 +22,8 @@ tests:
       - {series: 'interlock_requests_total', values: 0+6000x30}
       - {series: 'interlock_failed_requests_total{outcome="deadlock"}', values: 0+1x30}
       - {series: 'interlock_failed_requests_total{outcome="retryable"}', values: 5x30}
-      - {series: 'interlock_locks', values: 10x30}
-      - {series: 'interlock_max_locks', values: 100x30}
+      - {series: 'interlock_lockspace_locks{lockspace="default"}', values: 10x30}
+      - {series: 'interlock_lockspace_max_locks{lockspace="default"}', values: 100x30}
       - {series: 'interlock_orphans', values: 0x30}
       - {series: 'interlock_disk_free_bytes', values: 50x30}
       - {series: 'interlock_disk_capacity_bytes', values: 100x30}
@@ -53,8 +53,8 @@ tests:
       - {series: 'interlock_requests_total', values: 0+6000x30}
       - {series: 'interlock_failed_requests_total{outcome="deadlock"}', values: 0+60x30}
       - {series: 'interlock_failed_requests_total{outcome="retryable"}', values: 0+1x30}
-      - {series: 'interlock_locks', values: 90x30}
-      - {series: 'interlock_max_locks', values: 100x30}
+      - {series: 'interlock_lockspace_locks{lockspace="default"}', values: 90x30}
+      - {series: 'interlock_lockspace_max_locks{lockspace="default"}', values: 100x30}
       - {series: 'interlock_orphans', values: 0x30}
       - {series: 'interlock_disk_free_bytes', values: 5x30}
       - {series: 'interlock_disk_capacity_bytes', values: 100x30}

@@ -68,6 +68,19 @@ def test_names_and_labels_stay_text(cluster):
     assert f"label={quoted}" in wait_for_log_line(cluster, 1, f"name={quoted}")
 
 
+@pytest.mark.bug("OPS-105")
+def test_history_names_the_holder_whose_range_overlaps(cluster, name):
+    holders = [connect_session(cluster, 0, f"key {key}") for key in range(3)]
+    for key, holder in enumerate(holders):
+        holder.acquire_lock(name, "EX", "INTRANGE", key, key + 1)
+    waiter = connect_session(cluster, 1, "waiter")
+    lock_id = waiter.queue_lock(name, "PR")
+    assert all(holder.read_push()[0] == "blocking" for holder in holders)
+    assert waiter.run_command("CANCEL", lock_id) == 1
+    connect_session(cluster, 1, "waiter").queue_lock(name, "EX", "INTRANGE", 2, 3)
+    assert wait_for_blocker(cluster, name)["holder"]["label"] == "key 2"
+
+
 def test_orphan_is_named_by_its_transaction(cluster, name):
     holder = connect_session(cluster, 0, "prepared")
     holder.acquire_lock(name, "EX", "PERSISTENT")

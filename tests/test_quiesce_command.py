@@ -117,6 +117,22 @@ def test_drained_and_stopped_nodes_are_safe_to_stop(own_cluster):
     assert "only node 0 would serve" in run_operator(own_cluster, "quiesce", 1, status=1).stderr
 
 
+@pytest.mark.bug("OPS-102")
+def test_forced_quiesce_hands_over_or_reports_the_resources_and_can_be_undone(create_cluster):
+    cluster = create_cluster(2, TOLERANT_TIMING + "[policy]\nis_demotion_enabled = false\n").start()
+    client = cluster.connect(0)
+    client.run_pipeline([("LOCK", f"row/{index}", "EX", "PERSISTENT") for index in range(100)])
+    assert client.run_command("UNLOCKALL", "ORPHAN") == 100
+    assert get_report(cluster, "quiesce", 1, "--force", "--local", *WAIT_OPTION)["is_safe_to_stop"]
+    assert cluster.get_info(1)["live_resource_count"] == 0
+    result = run_operator(cluster, "quiesce", 0, "--force", *WAIT_OPTION, status=1)
+    assert "no other member can take" in result.stdout
+    for node_id in range(2):
+        run_operator(cluster, "unquiesce", node_id)
+    wait_until(lambda: all(cluster.get_info(node_id)["live_resource_count"] for node_id in (0, 1)),
+               "both nodes master resources again")
+
+
 def test_voter_may_stop_only_while_the_others_vote():
     with start_voter_cluster(1) as cluster:
         cluster.wait_for_redundancy()

@@ -61,12 +61,12 @@ groups:
 
       - alert: InterlockNearLimit
         expr: >
-          (interlock_locks - interlock_orphans) / interlock_max_locks > 0.8
-          or interlock_transactions / interlock_max_transactions > 0.8
+          interlock_lockspace_locks / interlock_lockspace_max_locks > 0.8
+          or interlock_lockspace_transactions / interlock_lockspace_max_transactions > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is above 80% of its lock or transaction limit."
+          summary: "{{ $labels.instance }} is above 80% of the lock or transaction limit of lockspace {{ $labels.lockspace }}."
 
       - alert: InterlockDiskNearlyFull
         expr: interlock_disk_free_bytes / interlock_disk_capacity_bytes < 0.1

@@ -59,6 +59,7 @@ class Connection(FinalizerSupport):
     """Thread-safe and reentrant. It closes when it is garbage-collected."""
 
     def __init__(self, socket_file: str | os.PathLike[str], name: str, lockspace: str) -> None:
+        get_thread_owner()  # Later copies of this context then have the thread's owner.
         self._channel = Channel(socket_file)
         self._thread = IoThread(self._channel)
         call = client_calls.open_session(name, lockspace)

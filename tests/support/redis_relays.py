@@ -2,8 +2,11 @@
 
 import json
 import os
+import select
 import subprocess
 import sys
+
+from support.waiting import TIMEOUT
 
 # Each has the arguments SOCKET and "default" or "retry". An input line is [style, commands] in
 # JSON. The output line is the replies, with "!" and the message for an error.
@@ -23,7 +26,8 @@ for line in sys.stdin:
             for command in commands:
                 pipeline.execute_command(*command)
             replies = pipeline.execute(raise_on_error=False)
-    except (redis.RedisError, OSError) as error:
+    # 4.3.4 raises AttributeError as it formats the error of a Unix socket.
+    except (redis.RedisError, OSError, AttributeError) as error:
         replies = [error] * len(commands)
     print(json.dumps(replies, default=lambda error: f"!{error}"), flush=True)
 """
@@ -80,6 +84,9 @@ class RedisRelay(subprocess.Popen):
             return [self.run_commands(style, command)[0] for command in commands]
         print(json.dumps([style, [list(map(str, command)) for command in commands]]),
               file=self.stdin, flush=True)
+        if not select.select([self.stdout], [], [], TIMEOUT)[0]:
+            self.kill()
+            raise TimeoutError(f"no reply to {commands} within {TIMEOUT} s")
         return json.loads(self.stdout.readline())
 
 

@@ -30,6 +30,7 @@ Result<std::unique_ptr<ClientTransaction>> ClientTransaction::begin(
   INTERLOCK_RETURN_IF_ERROR(validate_joined_id(joined_id));
   // With `fenced`, the application would give up its running transactions too.
   if (!joined_id && client.get_page().is_leaving) [[unlikely]] {
+    client.get_session()->submit_operation({.type = OperationType::request_admission});
     return Status(RetryCause::not_member, "the node is leaving the cluster; use another node");
   }
   const std::shared_ptr<ClientSession>& session = client.share_session();

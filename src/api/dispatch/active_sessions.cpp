@@ -1,6 +1,7 @@
 #include "dispatch/active_sessions.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/retry_cause.hpp"
 
@@ -76,7 +77,9 @@ bool ActiveSessions::collect_counts(SessionState& session) {
   return counts != previous;
 }
 
-void ActiveSessions::remove_client(const ClientState& client) {
+void ActiveSessions::remove_client(ClientState& client) {
+  total_counts_[client.lockspace].transaction_count +=
+      std::exchange(client.transferred_transactions, {}).size();
   for (const std::unique_ptr<SessionState>& session : client.reader.get_sessions()) {
     if (session) {
       collect_counts(*session);
@@ -88,12 +91,17 @@ void ActiveSessions::remove_client(const ClientState& client) {
                 [&](const SessionState* session) { return &session->port.owner == &client; });
 }
 
+std::uint64_t ActiveSessions::get_not_member_refusal_count() const {
+  return std::reduce(not_member_refusal_counts_.begin(), not_member_refusal_counts_.end());
+}
+
 void ActiveSessions::add_statistics(Statistics& statistics) {
   scan_sessions([&](SessionState& session) {
     statistics.lock_count += std::ranges::count_if(
         session.block.get_used_slots(),
         [](const FastSlot& slot) { return slot.load_state().state == FastState::held; });
   });
+  count_refusals(statistics, RetryCause::not_member, get_not_member_refusal_count());
   for (const SessionCounts& totals : total_counts_) {
     count_refusals(statistics, RetryCause::queue_overload, totals.queue_overload_refusal_count);
     count_refusals(statistics, RetryCause::limit, totals.limit_refusal_count);
@@ -107,6 +115,7 @@ void ActiveSessions::add_statistics(Statistics& statistics) {
 void ActiveSessions::add_usage(LockspaceId lockspace, LockspaceUsage& usage) const {
   const SessionCounts& totals = total_counts_[lockspace];
   usage.retryable_count += totals.queue_overload_refusal_count + totals.limit_refusal_count;
+  usage.retryable_count += not_member_refusal_counts_[lockspace];
   usage.limit_refusal_count += totals.limit_refusal_count;
   usage.request_count += totals.grant_count;
   usage.transaction_count += get_local_transaction_count(totals);

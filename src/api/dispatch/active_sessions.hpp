@@ -28,7 +28,24 @@ class ActiveSessions {
     }
   }
   // Keeps the counts of grants and refusals of `client`.
-  void remove_client(const ClientState& client);
+  void remove_client(ClientState& client);
+
+  // From a transfer until its announcement or end, the engine counts `transaction` itself.
+  void add_transferred_transaction(ClientState& client, Handle transaction) {
+    total_counts_[client.lockspace].transaction_count -=
+        client.transferred_transactions.insert(transaction).second ? 1 : 0;
+  }
+  void remove_transferred_transaction(ClientState& client, Handle transaction) {
+    if (!client.transferred_transactions.empty()) [[unlikely]] {
+      total_counts_[client.lockspace].transaction_count +=
+          client.transferred_transactions.erase(transaction);
+    }
+  }
+  // The node is quiesced or leaving.
+  void count_not_member_refusal(const ClientState& client) {
+    ++not_member_refusal_counts_[client.lockspace];
+  }
+  std::uint64_t get_not_member_refusal_count() const;
 
   // Visits every session that holds a fast lock, and others. Deactivates each one that is idle
   // and holds none after its visit.
@@ -50,6 +67,7 @@ class ActiveSessions {
   CommitNumbers& commit_numbers_;
   std::vector<SessionState*> sessions_;
   std::array<SessionCounts, kMaxLockspaceCount> total_counts_;
+  std::array<std::uint64_t, kMaxLockspaceCount> not_member_refusal_counts_{};
 };
 
 }  // namespace interlock::detail

@@ -75,6 +75,8 @@ class ClientState {
   std::size_t disk_operation_count = 0;
   CommitNumber commit_number = 0;  // The latest one that CommitNumbers has collected.
   bool has_invalid_slot = false;
+  // Those that a transfer has begun in the engine, and that its sessions still count as local.
+  std::set<Handle> transferred_transactions;
   bool is_revoked = false;  // Its lockspace has removed its user. It may only end what it has.
   bool is_closed = false;   // Its shared memory is no longer read.
 

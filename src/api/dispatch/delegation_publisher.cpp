@@ -114,6 +114,7 @@ void DelegationPublisher::add_lock(ClientState& client, const FastLock& lock) {
     transaction = client.find_binding(lock.transaction, BindingType::refused_transaction);
     if (transaction == nullptr) {
       transaction = &client.bind_handle(lock.transaction, BindingType::transaction);
+      active_sessions_.add_transferred_transaction(client, lock.transaction);
     }
     transaction->type = BindingType::transaction;
     transaction->set_transaction(engine_.add_transaction(lock.transaction_sequence));

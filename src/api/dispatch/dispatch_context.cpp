@@ -59,6 +59,7 @@ void DispatchContext::publish_completions() {
   commit_numbers.publish_number();
   if (quiesce_phase != QuiescePhase::none) [[unlikely]] {
     publish_leaving_flag();
+    engine.begin_handover();  // A promotion or a rejoin may have given it resources again.
   }
   lockspace_pages.publish_pages();
   ports.publish_completions();

@@ -163,6 +163,10 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::begin_transaction:
       return begin_transaction();
     case OperationType::request_admission:
+      if (operation_.transaction == 0 && operation_.port == 0) {
+        context_.active_sessions.count_not_member_refusal(client_);
+        return {};
+      }
       return engine_.request_admission(get_transaction(), get_target());
     case OperationType::set_label:
       return set_label();
@@ -480,6 +484,7 @@ Status OperationExecutor::request_lock() {
   }
   if (operation_.transaction == 0 && context_.is_refusing_locks()) [[unlikely]] {
     complete_binding(LockId::none);
+    context_.active_sessions.count_not_member_refusal(client_);
     return {RetryCause::not_member, "the node is quiesced; use another node"};
   }
   if (operation_.is_adoption()) [[unlikely]] {
@@ -563,6 +568,7 @@ Status OperationExecutor::acknowledge_release() {
   const EventTarget notice_target = client_.make_notice_target(handle, operation_.notice_port);
   // The transfer of a fast lock may have begun the transaction.
   if (HandleBinding* const binding = client_.find_binding(handle, BindingType::transaction)) {
+    context_.active_sessions.remove_transferred_transaction(client_, handle);
     binding->notice_context = operation_.notice_context;
     INTERLOCK_RETURN_IF_ERROR(engine_.set_notice_target(binding->get_transaction(), notice_target));
     INTERLOCK_RETURN_IF_ERROR(engine_.set_victim_cost(binding->get_transaction(), operation_.size));
@@ -598,6 +604,7 @@ Status OperationExecutor::acknowledge_release() {
     }
     return acknowledge_release();
   }
+  context_.active_sessions.remove_transferred_transaction(client_, handle);
   const TransactionHandle transaction = binding->get_transaction();
   if (defer_end(*binding)) {
     static_cast<void>(engine_.prepare_end(transaction));

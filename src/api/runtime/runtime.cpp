@@ -188,6 +188,11 @@ Result<std::unique_ptr<Runtime>> Runtime::open(
                                 : record_process(::getpid()));
   if (!runtime->connections_) {
     runtime->start_attach_listener(node->socket_file);
+  } else if (runtime->connections_->is_quiescing()) {
+    runtime->run_on_engine_thread([&runtime](EngineLoop& loop) {
+      set_quiescing(loop.get_dispatcher().get_context(), runtime->log_,
+                    runtime->connections_->is_quiescing());
+    });
   }
   runtime->is_open_ = true;
   return runtime;
@@ -262,6 +267,9 @@ admin::NodeInspector Runtime::make_inspector(NodeId node) {
         report.unreachable_voters.value = loop_.get_driver().get_unreachable_voters();
       },
       [this](bool is_quiescing) {
+        if (connections_) {
+          connections_->set_quiescing(is_quiescing);
+        }
         return set_quiescing(loop_.get_dispatcher().get_context(), log_, is_quiescing);
       }};
 }

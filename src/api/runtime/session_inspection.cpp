@@ -34,6 +34,8 @@ void report_sessions(const DispatchContext& context, const admin::StatusQuery& q
        ++lockspace) {
     report.lockspaces.value.push_back(report_lockspace(context, lockspace));
   }
+  report.statistics.push_back(
+      {"not_member_refusal_count", context.active_sessions.get_not_member_refusal_count()});
   report.is_quiescing.value = context.quiesce_phase != QuiescePhase::none;
   if (!query.includes_keys) {
     return;
@@ -61,6 +63,11 @@ admin::QuiesceReport set_quiescing(DispatchContext& context, NodeLog& log, bool 
     context.publish_leaving_flag();
   }
   Engine& engine = context.engine;
+  if (is_quiescing) {
+    engine.begin_handover();
+  } else if (!context.is_leaving) {
+    engine.cancel_handover();
+  }
   const Statistics statistics = engine.get_statistics();
   const std::uint64_t transaction_count =
       statistics.transaction_count + (engine.has_running_recovery() ? 1 : 0);

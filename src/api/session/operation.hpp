@@ -53,7 +53,7 @@ enum class OperationType : std::uint8_t {
   locate,               // payload (name).
   begin_transaction,    // transaction, argument (sequence), lock (joined origin), size (victim
                         // cost), notice_*, payload (label).
-  request_admission,    // transaction.
+  request_admission,    // transaction, or 0 to count one that NodePage::is_leaving has refused.
   set_label,            // transaction, payload. With kAcknowledgeFlag it has an event.
   set_victim_cost,      // transaction, size.
   attach_lock,          // transaction, lock.

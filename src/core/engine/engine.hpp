@@ -152,6 +152,8 @@ class Engine {
   // Begins to hand this node's resources over to the other members, so that leave() disturbs no
   // request. The node keeps running meanwhile.
   void begin_handover();
+  // Withdraws that request. A retirement that the record already has continues.
+  void cancel_handover();
   // Nothing once the handover has ended, or if none is possible. Otherwise a number that rises
   // while it advances.
   std::optional<std::uint64_t> get_handover_progress() const;

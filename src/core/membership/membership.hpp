@@ -129,6 +129,7 @@ class MembershipAgent {
   void request_new_epoch() { obsolete_epoch_ = view_.epoch; }
   // Makes this member retire, as soon as the shards that move would not be frozen.
   void request_retirement() { is_retirement_requested_ = true; }
+  void withdraw_retirement_request() { is_retirement_requested_ = false; }
   // Whether that has been requested, and another member can take this one's shards.
   bool can_retire() const {
     return is_retirement_requested_ && !view_.is_demoted(config_.node) &&

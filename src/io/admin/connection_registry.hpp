@@ -1,6 +1,7 @@
 // What the operator endpoint knows of the connections to its node's socket.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <interlock/types.hpp>
@@ -41,6 +42,9 @@ class ConnectionRegistry {
   // Set while no incarnation exists.
   void set_join_delay(JoinDelay delay) { join_delay_ = std::move(delay); }
   const JoinDelay& get_join_delay() const { return join_delay_; }
+  // `interlock quiesce` lasts for the process, so each incarnation takes it over.
+  void set_quiescing(bool is_quiescing) { is_quiescing_ = is_quiescing; }
+  bool is_quiescing() const { return is_quiescing_; }
 
   // Passes the process ID of each present and later entry to `observer`, which may be empty.
   // Returns its first error.
@@ -106,6 +110,7 @@ class ConnectionRegistry {
 
   ClusterConfig config_;
   JoinDelay join_delay_;
+  std::atomic<bool> is_quiescing_ = false;
   std::function<Status(pid_t)> process_observer_;
   posix::EventDescriptor descriptor_;
   mutable std::mutex mutex_;

@@ -53,7 +53,9 @@ class HoldersTask final : public QueryTask {
   void add_holder(LockEntry holder) {
     Group& group = groups_[{holder.name, holder.held_mode.value_or(Mode::NL)}];
     ++group.count;
-    if (std::binary_search(query_.waiting_transactions.begin(), query_.waiting_transactions.end(),
+    // Only the caller can tell which ranges overlap a waiter, so `limit` does not cut them.
+    if (!holder.range.value.get_view().is_whole() ||
+        std::binary_search(query_.waiting_transactions.begin(), query_.waiting_transactions.end(),
                            holder.transaction)) {
       if (reserve_entry()) {
         report_.holders.push_back(std::move(holder));

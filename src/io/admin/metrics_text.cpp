@@ -99,7 +99,8 @@ void write_locking(MetricsWriter& writer, const NodeReport& report) {
   writer.begin_family("refusals_total", "Requests and transactions that got the retryable error.");
   for (const RetryCause cause :
        {RetryCause::limit, RetryCause::queue_overload, RetryCause::master_overload,
-        RetryCause::thrashing, RetryCause::recovery, RetryCause::disk_outage}) {
+        RetryCause::thrashing, RetryCause::recovery, RetryCause::disk_outage,
+        RetryCause::not_member}) {
     const std::string_view name = get_retry_cause_name(cause);
     writer.add_sample(fmt::format("{{cause=\"{}\"}}", name),
                       report.get_statistic(fmt::format("{}_refusal_count", name)));

@@ -38,6 +38,8 @@ class QueueHeadsTask final : public QueryTask {
   }
 
  private:
+  static constexpr std::size_t kMaxRangeHolderCount = 2000;
+
   struct Queue {
     std::optional<LockEntry> first_request;
     // By mode, and by whether it converts, since a conversion does not wait for its own lock.
@@ -64,6 +66,11 @@ class QueueHeadsTask final : public QueryTask {
     }
     const Mode mode = *lock.held_mode;
     ++queue->second.holder_counts[mode];
+    // Only the caller can tell which ranges overlap the first request.
+    if (!lock.range.is_whole() && range_holders_.size() < kMaxRangeHolderCount) {
+      range_holders_.push_back(inspector_.make_entry(lock));
+      return;
+    }
     const auto [oldest, is_new] =
         queue->second.oldest_holders.try_emplace({mode, lock.requested_mode.has_value()});
     if (is_new || lock.hold_age > oldest->second.hold_age) {
@@ -72,7 +79,7 @@ class QueueHeadsTask final : public QueryTask {
   }
 
   QueueHeads make_report() const {
-    QueueHeads report;
+    QueueHeads report{.holders = range_holders_};
     for (const auto& [name, queue] : queues_) {
       if (const std::optional<LockEntry>& first = queue.first_request) {
         report.first_requests.push_back(*first);
@@ -89,6 +96,7 @@ class QueueHeadsTask final : public QueryTask {
 
   const NodeInspector& inspector_;
   std::map<std::string, Queue, std::less<>> queues_;
+  std::vector<LockEntry> range_holders_;
   std::optional<std::uint32_t> request_cursor_ = 0;
   std::optional<Engine::BlockingLockCursor> holder_cursor_{std::in_place};
   std::uint32_t scanned_count_ = 0;

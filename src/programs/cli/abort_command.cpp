@@ -14,6 +14,9 @@ struct AbortOptions : OperatorOptions {
 
 std::string format_abort(const Json& report) {
   const std::string transaction = format_field(report, "transaction");
+  if (report["is_found"] == false && report["orphan_count"] != 0) {
+    return format_orphan_advice(report);
+  }
   if (report["is_found"] == false) {
     return fmt::format("No node that answered has transaction {}.\n", transaction);
   }
@@ -43,13 +46,15 @@ int abort_transaction(const OperatorOptions& options, TransactionId transaction,
   }
   const std::uint64_t lock_count = count_transaction_locks(client, transaction);
   const bool is_found = notified_nodes != 0 || cancelled_count != 0 || lock_count != 0;
-  const int exit_status = print_node_report(options, client.get_survey(),
-                                            {{"transaction", format_transaction_id(transaction)},
-                                             {"is_found", is_found},
-                                             {"notified_nodes", list_nodes(notified_nodes)},
-                                             {"cancelled_request_count", cancelled_count},
-                                             {"remaining_lock_count", lock_count}},
-                                            format_abort);
+  const int exit_status =
+      print_node_report(options, client.get_survey(),
+                        {{"transaction", format_transaction_id(transaction)},
+                         {"is_found", is_found},
+                         {"orphan_count", count_transaction_orphans(client, transaction)},
+                         {"notified_nodes", list_nodes(notified_nodes)},
+                         {"cancelled_request_count", cancelled_count},
+                         {"remaining_lock_count", lock_count}},
+                        format_abort);
   return is_found ? exit_status : kExitFailure;
 }
 

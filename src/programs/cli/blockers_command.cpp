@@ -107,6 +107,9 @@ std::string format_blockers(const Json& report) {
   if (!report["root_blockers"].empty()) {
     text += "\n" + format_table(report["root_blockers"], kRootColumns);
   }
+  for (const Json& root : report["root_blockers"]) {
+    text += root["state"] == "orphan" ? "\n" + format_orphan_advice(root) : "";
+  }
   for (const Json& resource : report["resources"]) {
     text += "\n" + format_resource(resource, "");
   }

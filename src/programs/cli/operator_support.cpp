@@ -153,9 +153,22 @@ Status check_lockspace_filter(const admin::Survey& survey, std::string_view lock
 
 std::string format_owner(const Json& lock) {
   const std::string label = lock["label"];
+  if (lock.value("state", "") == "orphan") {
+    return fmt::format("an orphan of {}{}, without a session",
+                       admin::format_field(lock, "transaction"),
+                       label.empty() ? "" : " (" + label + ")");
+  }
   return fmt::format("{} on node {}{}, pid {} on {}", admin::format_field(lock, "transaction"),
                      admin::format_field(lock, "node"), label.empty() ? "" : " (" + label + ")",
                      admin::format_field(lock, "pid"), admin::format_field(lock, "host"));
+}
+
+std::string format_orphan_advice(const Json& report) {
+  return fmt::format(
+      "Transaction {} has orphan locks, which no session holds and no eviction ends. If `interlock "
+      "prepared` lists it, decide it with `interlock adopt-prepared` or `interlock end-prepared`. "
+      "Otherwise run `interlock purge`.\n",
+      admin::format_field(report, "transaction"));
 }
 
 void print_report(const OperatorOptions& options, const Json& report,

@@ -55,6 +55,8 @@ Status check_lockspace_filter(const admin::Survey& survey, std::string_view lock
 
 // Returns "TRANSACTION on node N (LABEL), pid P on HOST".
 std::string format_owner(const Json& lock);
+// Returns the lines that tell how to end the orphan locks of report["transaction"].
+std::string format_orphan_advice(const Json& report);
 
 using TextFormatter = std::function<std::string(const Json& report)>;
 

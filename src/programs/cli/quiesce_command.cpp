@@ -1,16 +1,20 @@
 // `interlock quiesce` and `interlock unquiesce`: make a node safe to stop, and undo that.
 //
 // The node refuses new transactions after a QuiesceQuery, and hands its resources over once the
-// record makes it retiring. Both end with its incarnation, so a restart needs no further command.
+// record makes it retiring. It retires again by itself whenever it gets resources. That ends with
+// its process, so a restart needs no further command.
 #include <fmt/format.h>
+#include <hiredis/hiredis.h>
 
 #include <thread>
 
 #include "admin/client/formatting.hpp"
 #include "admin/client/upgrade_checks.hpp"
 #include "base/status_macros.hpp"
+#include "base/text.hpp"
 #include "cli/operator_support.hpp"
 #include "membership/record_changes.hpp"
+#include "posix/clock.hpp"
 
 namespace interlock::cli {
 namespace {
@@ -25,6 +29,7 @@ struct QuiesceOptions : RecordChangeOptions {
   std::optional<std::uint32_t> voter_id;
   std::uint32_t wait_ms = 60'000;
   bool is_forced = false;
+  bool is_local = false;
   MonotonicTime start_time = std::chrono::steady_clock::now();
 };
 
@@ -45,6 +50,12 @@ std::string format_stop_verdict(const Json& report) {
   }
   if (report["is_safe_to_stop"] == true) {
     return name + " is safe to stop.\n";
+  }
+  if (report["resource_count"] != 0) {
+    return fmt::format(
+        "{} has no transaction and no lock, but masters {} that no other member can take now. It "
+        "refuses new transactions until it restarts, or until `interlock unquiesce {}`.\n",
+        name, admin::format_count(report["resource_count"], "resource"), report["node"].dump());
   }
   return fmt::format(
       "{0} still has {1} and {2}{3}{4}. `interlock locks --node {5}` lists the locks. It refuses "
@@ -124,6 +135,24 @@ Result<admin::QuiesceReport> set_quiescing(admin::ClusterClient& client, NodeId 
   return reports.begin()->second;
 }
 
+// Whether `member` is the incarnation that serves `socket_file` on this host.
+bool is_local_member(const MemberEntry& member, const std::filesystem::path& socket_file,
+                     Duration timeout) {
+  const timespec time = posix::make_timespec(timeout);
+  const timeval limit{time.tv_sec, time.tv_nsec / 1000};
+  const std::unique_ptr<redisContext, decltype(&redisFree)> context(
+      redisConnectUnixWithTimeout(socket_file.c_str(), limit), redisFree);
+  if (!context || context->err != 0 || redisSetTimeout(context.get(), limit) != REDIS_OK) {
+    return false;
+  }
+  const std::unique_ptr<redisReply, decltype(&freeReplyObject)> reply(
+      static_cast<redisReply*>(redisCommand(context.get(), "INFO")), freeReplyObject);
+  return reply && reply->type == REDIS_REPLY_STRING &&
+         std::string_view(reply->str, reply->len)
+                 .find(fmt::format("\nincarnation:{}\r", get_incarnation_number(member.id))) !=
+             std::string_view::npos;
+}
+
 // The check and the change are one swap of the record, so two commands cannot both take the last
 // spare member. As in a leave, a departure prevents the handover, which would freeze the shards.
 Result<MembershipRecord> begin_retirement(const QuiesceOptions& options,
@@ -134,9 +163,17 @@ Result<MembershipRecord> begin_retirement(const QuiesceOptions& options,
   Result<MembershipRecord> record =
       change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
         const MemberEntry* const member = current.find_member(node);
+        if (const std::filesystem::path& file = client.get_config().find_node(node)->socket_file;
+            options.is_local && member != nullptr &&
+            !is_local_member(*member, file, options.get_timeout())) {
+          verdict = {StatusCode::conflict,
+                     fmt::format("nothing has changed: the member at {} does not answer on {}",
+                                 escape_bytes(member->address), escape_bytes(file.native()))};
+          return false;
+        }
         const auto risks = admin::list_node_stop_risks(client.get_survey(), current, node);
         verdict = member == nullptr || options.is_forced ? Status() : refuse_risks(risks);
-        // With risks, the leave decides whether a handover is possible.
+        // With risks, the node decides when a handover is possible.
         return verdict.is_ok() && risks.empty() && has_spare_epoch(current) &&
                set_retirement(current, node, true, time);
       });
@@ -155,6 +192,11 @@ Result<admin::QuiesceReport> wait_until_idle(const QuiesceOptions& options,
       return report;
     }
   }
+}
+
+std::uint64_t count_mastered_resources(admin::ClusterClient& client, NodeId node) {
+  const auto reports = client.query_nodes(admin::StatusQuery{}, get_node_bit(node));
+  return reports.empty() ? 0 : reports.begin()->second.get_statistic("live_resource_count");
 }
 
 int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
@@ -179,32 +221,45 @@ int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
   }
   const Result<admin::QuiesceReport> report = wait_until_idle(options, client, *record);
   if (!report.is_ok()) {
-    return report_status(report.get_status());
+    return report_status({report.get_status().get_code(),
+                          fmt::format("{}; it may be quiesced until `interlock unquiesce {}`",
+                                      report.get_status().get_message(), *options.node)});
   }
+  const std::uint64_t resource_count =
+      report->is_idle() ? count_mastered_resources(client, *options.node) : 0;
+  const bool is_safe_to_stop = report->is_idle() && resource_count == 0;
   print_report(options,
                {{"node", *options.node},
-                {"is_safe_to_stop", report->is_idle()},
+                {"is_safe_to_stop", is_safe_to_stop},
+                {"resource_count", resource_count},
                 {"transaction_count", report->transaction_count},
                 {"lock_count", report->lock_count},
                 {"is_handing_over", report->is_handing_over},
                 {"has_unwritten_page", report->has_unwritten_page}},
                format_stop_verdict);
-  return report->is_idle() ? kExitSuccess : kExitFailure;
+  return is_safe_to_stop ? kExitSuccess : kExitFailure;
 }
 
 int run_unquiesce(const RecordChangeOptions& options, admin::ClusterClient& client) {
   const NodeId node = options.node.value_or(0);
   admin::RecordClient disk(client.get_config(), options.get_timeout());
-  const Result<MembershipRecord> record =
-      change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
-        return (current.drained_nodes & get_node_bit(node)) == 0 &&
-               cancel_retirement(current, node, time);
-      });
-  Status status = record.get_status();
-  if (record.is_ok() && can_quiesce(record->find_member(node))) {
+  const Result<MembershipRecord> record = change_node(
+      disk, client.get_config(), node, [](MembershipRecord&, WallTime) { return false; });
+  if (!record.is_ok()) {
+    return report_status(record.get_status());
+  }
+  // The node comes first, since it would otherwise retire again.
+  Status status;
+  if (can_quiesce(record->find_member(node))) {
     client.select_members(*record);
     status = set_quiescing(client, node, false).get_status();
   }
+  const Status change_status =
+      change_node(disk, client.get_config(), node, [&](MembershipRecord& current, WallTime time) {
+        return (current.drained_nodes & get_node_bit(node)) == 0 &&
+               cancel_retirement(current, node, time);
+      }).get_status();
+  status = status.is_ok() ? change_status : status;
   if (status.is_ok()) {
     print_report(options, {{"node", node}}, [](const Json& report) {
       return fmt::format("Node {} is not quiesced.\n", report["node"].dump());
@@ -218,10 +273,12 @@ CommandRunner define_quiesce_command(CLI::App& command) {
   CLI::Option* const node_option = add_node_option(command, "node", options->node, "The node");
   CLI::Option* const force_flag = command.add_flag(
       "--force", options->is_forced, "Proceed even if the cluster loses its redundancy");
+  CLI::Option* const local_flag = command.add_flag(
+      "--local", options->is_local, "Proceed only if the member serves its socket on this host");
   command.add_option("--voter", options->voter_id, "Instead, check that this voter may stop")
       ->type_name("ID")
       ->check(CLI::Range(std::size_t{0}, kVoterCount - 1))
-      ->excludes(node_option, force_flag);
+      ->excludes(node_option, force_flag, local_flag);
   command.add_option("--wait", options->wait_ms, "How long to wait until nothing is left")
       ->type_name("MS")
       ->check(CLI::Range(0, 86'400'000))

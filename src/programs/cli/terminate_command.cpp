@@ -37,6 +37,9 @@ std::string format_session(const Json& session) {
 }
 
 std::string format_termination(const Json& report) {
+  if (report["is_found"] == false && report["orphan_count"] != 0) {
+    return format_orphan_advice(report);
+  }
   if (report["is_found"] == false) {
     return fmt::format("No node that answered has a lock of transaction {}.\n",
                        format_field(report, "transaction"));

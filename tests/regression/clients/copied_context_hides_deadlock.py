@@ -1,4 +1,4 @@
-# case: CLIENT-100 @race
+# case: CLIENT-100
 """One thread is two owners if it takes its first lock in a copy of its context.
 
 A thread takes a lock inside contextvars.Context.run(), as asyncio.run() and many frameworks call

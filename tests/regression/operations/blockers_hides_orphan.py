@@ -1,4 +1,4 @@
-# case: OPS-104 @race
+# case: OPS-104
 """`blockers` shows a prepared transaction without a session as a session of an unrelated node.
 
 The transaction was prepared on node 1, and its connection has closed. `blockers` puts it on the

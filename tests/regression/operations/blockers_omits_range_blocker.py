@@ -1,4 +1,4 @@
-# case: OPS-105 @race
+# case: OPS-105
 """`interlock blockers` names no root blocker if older ranges of that name have once blocked.
 
 Trigger: 30 transactions each hold a range of one name in EX. A plain request for that name times

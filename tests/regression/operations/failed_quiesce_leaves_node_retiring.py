@@ -1,4 +1,4 @@
-# case: OPS-103 @race
+# case: OPS-103
 """A `quiesce` that fails since its node is silent changes the record, and `status` hides that.
 
 The node is paused during the command, with demotions off and a long suspicion timeout. Expected:

@@ -1,4 +1,4 @@
-# case: OPS-107 @race
+# case: OPS-107
 """`interlock locks` doubles the count of transactions that hold only locks of the fast path.
 
 An attached process has 2,600 transactions, each with a delegated CR lock, and max_transaction_count

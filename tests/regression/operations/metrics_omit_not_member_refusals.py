@@ -1,4 +1,4 @@
-# case: OPS-106 @race
+# case: OPS-106
 """No metric counts the refusals of a quiesced node, so InterlockRequestsRefused cannot fire.
 
 The troubleshooting guide says that `interlock_refusals_total` names each cause of `retryable`,

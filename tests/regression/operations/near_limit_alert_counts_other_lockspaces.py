@@ -1,4 +1,4 @@
-# case: OPS-108 @race
+# case: OPS-108
 """InterlockNearLimit compares the locks of all lockspaces with the limit of `default`.
 
 The lockspace `sales` uses 1,500 of its 1,000,000 locks, and `default` none of its 1,000. promtool

@@ -1,6 +1,6 @@
-# case: OPS-102 --force @race
-# case: OPS-102 --pause @race
-# case: OPS-102 --demoted @race
+# case: OPS-102 --force
+# case: OPS-102 --pause
+# case: OPS-102 --demoted
 """A node for which `quiesce` has printed "safe to stop" masters resources or takes new locks.
 
 --force: with two nodes, where the manual prescribes that option, no resource is handed over.

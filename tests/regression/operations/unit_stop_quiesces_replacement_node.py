@@ -1,4 +1,4 @@
-# case: OPS-100 @race
+# case: OPS-100
 """Stopping the unit on a replaced host makes the replacement refuse every transaction.
 
 Node 2's host fails, and "Replace a node's host" moves the node to another address. The old host

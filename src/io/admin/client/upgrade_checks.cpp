@@ -74,9 +74,10 @@ std::vector<std::string> list_node_stop_risks(const Survey& survey, const Member
       healthy_nodes & ~view.retiring_nodes,
       [&](NodeId other) { return !survey.nodes.at(other).report->is_quiescing.value; });
   std::vector<std::string> risks;
-  if (healthy_nodes != other_nodes) {
-    risks.push_back(fmt::format("{} did not answer with a valid lease",
-                                format_nodes(other_nodes & ~healthy_nodes)));
+  if (const NodeMask silent_nodes = select_nodes(
+          view.nodes, [&](NodeId member) { return !is_healthy_member(survey, member); })) {
+    risks.push_back(
+        fmt::format("{} did not answer with a valid lease", format_nodes(silent_nodes)));
   }
   for (const Departure& departure : record.departures) {
     risks.push_back(

@@ -50,10 +50,13 @@ void set_blocker(WaitSummary& sample, const std::vector<QueueHeads>& reports,
       sample.holder_count += is_conflicting(count.name, count.mode) ? count.count : 0;
     }
     for (const LockEntry& holder : report.holders) {
-      if (is_conflicting(holder.name, holder.held_mode) &&
-          holder.range.value.get_view().overlaps(first.range.value.get_view()) &&
-          (holder.node != first.node || holder.lock != first.lock) &&
-          (oldest == nullptr || holder.hold_age > oldest->hold_age)) {
+      if (!is_conflicting(holder.name, holder.held_mode)) {
+        continue;
+      }
+      if (!holder.range.value.get_view().overlaps(first.range.value.get_view())) {
+        --sample.holder_count;
+      } else if ((holder.node != first.node || holder.lock != first.lock) &&
+                 (oldest == nullptr || holder.hold_age > oldest->hold_age)) {
         oldest = &holder;
       }
     }
