@@ -39,3 +39,11 @@ A connection outside a scope reads `/proc` once, and makes one hash lookup per c
 
 It first hung. The wrong guess was that node-redis keeps its queue after a reconnection. Its parser (4.5.1) keeps a partial array through one, and then never completes another reply.
 The node sent the array of `EXEC` as its commands completed, so a kill cut it. It now withholds the array ([SOCK-10](bugs/sock-10-partial-exec-reply.md)).
+
+| Run, on four CPUs | Faults | Sales | Sold twice |
+|---|---|---|---|
+| 0.5.0, without node-redis, which hangs | 600 | not recorded | 119 |
+| This design, first run | 5,000: 3,972 kills, 710 pauses, 105 stops, 104 crashes, 109 evictions | 16,918 | 0 |
+| This design, second run | 5,000: 4,029 kills, 685 pauses, 91 stops, 89 crashes, 106 evictions | 19,069 | 0 |
+
+Read timeouts and idle timeouts come on top. Another run ended unchecked after 237 s: redis-py 4.3.4 raised `AttributeError` as it formatted a reset, and the test's program now takes that for a connection error.
