@@ -76,8 +76,8 @@ def test_embedded_node_serves_only_attach_and_removes_its_socket(create_cluster)
     cluster = create_cluster(1, TOLERANT_TIMING)
     cluster.start_disk()
     with start_holder(cluster.config_file, "embedded", 0) as embedded:
-        cluster.connect(0)  # A silent connection delays no other.
-        assert "embedded" in cluster.connect(0).run_command("PING").message
+        cluster.connect(0, is_dedicated=False)  # A silent connection delays no other.
+        assert "embedded" in cluster.connect(0, is_dedicated=False).run_command("PING").message
         with start_holder(cluster.get_socket_file(0), "attached") as attached:
             assert embedded.communicate(timeout=TIMEOUT)[0] == "ok\n"
             assert attached.communicate(timeout=TIMEOUT)[0] == "fenced\n"
