@@ -33,4 +33,7 @@ Two checks look at hidden state, through the messages that announce it. `Witness
 | LOCK-1 | 493rd | token |
 | LOCK-8 and LOCK-9, which share one | 4,513th | witness |
 
-A wrong guess: cancelled drains alone would also find LOCK-2 and LOCK-10. Those need a crash at one message of a handover, so the schedule now has that.
+A wrong guess: cancelled drains alone would also find LOCK-2 and LOCK-10. Those need a crash at one message of a handover, so the schedule now has that. It was not enough: with either fix taken out,
+15 CPU-minutes of mixed seeds passed. So only directed tests catch these two, and **the random seeds remain blind to them.**
+
+The first directed test of LOCK-2 also passed without the fix: the scan of a small table restored the lock before the demand arrived. It now has 2,000 other lost locks, and fails.

@@ -10,4 +10,5 @@ A handler's list had used "no background work" to mean "complete". It now asks `
 
 Cost: none.
 
-Tests: `locks/undrain_discards_witness_records.py`, and the planted bug `roles/records-end-before-registration`.
+Tests: `CancelledDrainTest.WitnessKeepsRecordWhileRegistrationsRestart`, with the planted bug `roles/records-end-before-registration`. `locks/undrain_discards_witness_records.py` shows the bug on 0.5.0,
+but since the fix of LOCK-5 its `undrain` moves no shard. A model-run test passed it with the `undrain` of 0.5.0.

@@ -85,5 +85,36 @@ TEST_F(CancelledDrainTest, WitnessTrustsNoRegainedShardWithLostLock) {
   EXPECT_TRUE(waiter.is_pending());
 }
 
+// LOCK-10.
+TEST_F(CancelledDrainTest, WitnessKeepsRecordWhileRegistrationsRestart) {
+  add_ballast(0, 2, 1);
+  add_ballast(0, 2, 1);
+  for (int index = 0; index < 20; ++index) {
+    request_unchecked_lock(0, make_name(), Mode::NL);
+  }
+  ClientLock& slow_lock = acquire_lock(1, name_, Mode::NL);
+  const ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
+  set_drained(2, true);
+  set_drained(kFailingNode, true);
+  cluster_.run_for(15ms);
+  // The suspension times out, so the name stays and is registered with its new directory node.
+  injector_.cut_links(get_node_bit(1), get_node_bit(kFailingNode), false, 450ms);
+  cluster_.run_for(400ms);
+  ASSERT_EQ(cluster_.get_master(holder), kFailingNode);
+  client_.release_lock(slow_lock);
+
+  injector_.crash_node(kFailingNode, true);
+  cluster_.wait_until([this] { return (get_view().nodes & get_node_bit(kFailingNode)) == 0; });
+  cluster_.run_for(20ms);
+  // The lease expires while node 0 awaits the registrations of node 2.
+  injector_.cut_links(get_node_bit(2), get_node_bit(0), false, 400ms);
+  set_drained(2, false);
+  cluster_.run_for(500ms);
+
+  const ClientLock& waiter = request_lock(0, name_, Mode::EX);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(waiter.is_pending());
+}
+
 }  // namespace
 }  // namespace interlock::simulator

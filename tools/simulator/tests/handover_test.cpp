@@ -95,6 +95,10 @@ TEST_F(HandoverTest, MovesResourceWhoseLocksNeedSeveralMessages) {
 
 // LOCK-2.
 TEST_F(HandoverTest, RestoresLockThatSuspendedDelegationCoversAfterItsDestinationFails) {
+  // The scan restores these first, so that only the demand can find the reader in time.
+  for (int index = 0; index < 2000; ++index) {
+    request_unchecked_lock(1, make_name(2, 0), Mode::NL);
+  }
   const std::string name = make_name(kFailingNode, 2);
   acquire_lock(0, name, Mode::NL);
   obtain_delegation(1, name, Mode::PR);
