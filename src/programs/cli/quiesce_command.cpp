@@ -20,6 +20,7 @@ namespace interlock::cli {
 namespace {
 
 constexpr Duration kQuiescePollInterval = std::chrono::milliseconds(20);
+constexpr Duration kRetirementRetryInterval = std::chrono::milliseconds(200);
 
 struct QuiesceOptions : RecordChangeOptions {
   QuiesceOptions() { timeout_ms = 2000; }
@@ -173,9 +174,8 @@ Result<MembershipRecord> begin_retirement(const QuiesceOptions& options,
         }
         const auto risks = admin::list_node_stop_risks(client.get_survey(), current, node);
         verdict = member == nullptr || options.is_forced ? Status() : refuse_risks(risks);
-        // With risks, the node decides when a handover is possible.
-        return verdict.is_ok() && risks.empty() && has_spare_epoch(current) &&
-               set_retirement(current, node, true, time);
+        return verdict.is_ok() && admin::can_hand_over(client.get_survey(), current, node) &&
+               has_spare_epoch(current) && set_retirement(current, node, true, time);
       });
   return record.is_ok() && !verdict.is_ok() ? verdict : record;
 }
@@ -199,13 +199,8 @@ std::uint64_t count_mastered_resources(admin::ClusterClient& client, NodeId node
   return reports.empty() ? 0 : reports.begin()->second.get_statistic("live_resource_count");
 }
 
-int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
-  if (options.voter_id) {
-    return check_voter_stop(options, client);
-  }
-  if (!options.node) {
-    return report_status({StatusCode::invalid_argument, "a node or --voter is required"});
-  }
+// Returns the exit status, or nothing if a later attempt may hand the remaining resources over.
+std::optional<int> try_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
   survey_after_rebuild(options, client);
   const Result<MembershipRecord> record = begin_retirement(options, client);
   if (!record.is_ok()) {
@@ -227,6 +222,10 @@ int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
   }
   const std::uint64_t resource_count =
       report->is_idle() ? count_mastered_resources(client, *options.node) : 0;
+  if (resource_count != 0 && admin::has_successor(client.get_survey(), *record, *options.node) &&
+      std::chrono::steady_clock::now() < options.get_deadline()) {
+    return std::nullopt;
+  }
   const bool is_safe_to_stop = report->is_idle() && resource_count == 0;
   print_report(options,
                {{"node", *options.node},
@@ -238,6 +237,20 @@ int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
                 {"has_unwritten_page", report->has_unwritten_page}},
                format_stop_verdict);
   return is_safe_to_stop ? kExitSuccess : kExitFailure;
+}
+
+int run_quiesce(const QuiesceOptions& options, admin::ClusterClient& client) {
+  if (options.voter_id) {
+    return check_voter_stop(options, client);
+  }
+  if (!options.node) {
+    return report_status({StatusCode::invalid_argument, "a node or --voter is required"});
+  }
+  for (;; std::this_thread::sleep_for(kRetirementRetryInterval)) {
+    if (const std::optional<int> exit_status = try_quiesce(options, client)) {
+      return *exit_status;
+    }
+  }
 }
 
 int run_unquiesce(const RecordChangeOptions& options, admin::ClusterClient& client) {

@@ -94,6 +94,21 @@ std::vector<std::string> list_node_stop_risks(const Survey& survey, const Member
   return risks;
 }
 
+bool can_hand_over(const Survey& survey, const MembershipRecord& record, NodeId node) {
+  const View view = record.make_view();
+  return record.departures.empty() && (view.get_directory_nodes() & ~get_node_bit(node)) != 0 &&
+         select_nodes(view.nodes,
+                      [&](NodeId member) { return !is_healthy_member(survey, member); }) == 0;
+}
+
+bool has_successor(const Survey& survey, const MembershipRecord& record, NodeId node) {
+  return select_nodes(record.get_member_nodes() & ~record.drained_nodes & ~get_node_bit(node),
+                      [&](NodeId other) {
+                        return is_healthy_member(survey, other) &&
+                               !survey.nodes.at(other).report->is_quiescing.value;
+                      }) != 0;
+}
+
 std::vector<std::string> list_voter_stop_risks(const Survey& survey, std::size_t voter_id) {
   std::vector<std::string> risks;
   for (std::size_t id = 0; id < survey.voters.size(); ++id) {

@@ -23,6 +23,10 @@ std::vector<std::string> list_finalization_blockers(const ClusterConfig& config,
 // least as new as that of `survey`.
 std::vector<std::string> list_node_stop_risks(const Survey& survey, const MembershipRecord& record,
                                               NodeId node);
+// Whether `node` can retire now, without freezing the shards that move.
+bool can_hand_over(const Survey& survey, const MembershipRecord& record, NodeId node);
+// Whether another member answers and will stay, so that it can take those shards now or later.
+bool has_successor(const Survey& survey, const MembershipRecord& record, NodeId node);
 // Returns why the other voters could not replace `voter_id`, or let it catch up afterwards.
 std::vector<std::string> list_voter_stop_risks(const Survey& survey, std::size_t voter_id);
 
