@@ -365,7 +365,15 @@ std::function<void(Value)> Stamper::make_result_callback(std::optional<Value>& r
 }
 
 Status Stamper::run_transfer(const std::function<Status(Callback)>& start) {
-  INTERLOCK_RETURN_IF_ERROR(start(make_result_callback(transfer_status_)));
+  is_transferring_ = true;
+  Status status = start([this, finish = make_result_callback(transfer_status_)](Status result) {
+    is_transferring_ = false;
+    finish(std::move(result));
+  });
+  if (!status.is_ok()) {
+    is_transferring_ = false;
+    return status;
+  }
   return wait_for_result(transfer_status_).value_or(make_stopped_status());
 }
 

@@ -57,6 +57,8 @@ class Stamper {
   // Completes the flushes of `owner` with `fenced`, on the calling thread. Allocates nothing.
   void abandon_flushes(const void* owner);
   Duration get_oldest_flush_age() const;
+  // Whether a stamp waits for the storage, and not for the voters or the node's own file.
+  bool is_transferring() const { return is_transferring_; }
 
  private:
   struct Flush {
@@ -132,6 +134,7 @@ class Stamper {
   std::string wait_cause_;
   bool is_stopping_ = false;
   std::atomic<bool> is_admitted_ = false;
+  std::atomic<bool> is_transferring_ = false;
   Comparator comparator_;
   std::thread thread_;
 };

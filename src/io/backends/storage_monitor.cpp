@@ -34,8 +34,10 @@ bool StorageMonitor::is_isolated() const {
 MonotonicTime StorageMonitor::run_step() {
   const MonotonicTime now = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
-  const bool is_failing = is_success_awaited_;
-  const bool needs_probe = stamper_.is_admitted() && !is_probe_pending_ && now >= next_probe_time_;
+  const bool is_failing =
+      std::exchange(has_new_failure_, false) || (is_probe_pending_ && stamper_.is_transferring());
+  const bool needs_probe =
+      stamper_.is_admitted() && !is_probe_pending_ && (is_failing || now >= next_probe_time_);
   if (needs_probe) {
     is_probe_pending_ = is_success_awaited_ = true;
     next_probe_time_ = now + probe_interval_;
@@ -62,6 +64,7 @@ MonotonicTime StorageMonitor::run_step() {
 void StorageMonitor::finish_probe(const Status& status) {
   const std::lock_guard lock(mutex_);
   is_probe_pending_ = false;
+  has_new_failure_ = !status.is_ok();
   if (status.is_ok()) {
     is_success_awaited_ = false;
     detector_.record_success();

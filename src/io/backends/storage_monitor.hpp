@@ -7,8 +7,8 @@
 
 namespace interlock::backends {
 
-// Requests a stamp periodically. While that fails or waits, it passes the voters' stamps to an
-// IsolationDetector. Thread-safe.
+// Requests a stamp periodically. While that fails or waits for the storage, it passes the voters'
+// stamps to an IsolationDetector. Thread-safe.
 class StorageMonitor {
  public:
   // `stamper` and `voters` outlive stop_probes(), and `voters` runs no callback after the
@@ -32,6 +32,7 @@ class StorageMonitor {
   MonotonicTime next_probe_time_;
   bool is_probe_pending_ = false;
   bool is_success_awaited_ = false;
+  bool has_new_failure_ = false;  // Since the previous step.
   std::optional<posix::PeriodicThread> thread_;
 };
 

@@ -227,7 +227,7 @@ int FileDevice::allocate_log_chunks(const Operation& operation) {
              log_allocation_.find_missing_chunk(operation.offset, operation.written_bytes.size())) {
     if (const int error =
             posix::allocate_range(descriptor_, kLogAreaOffset + chunk->offset, chunk->size)) {
-      return error;
+      return shared_storage::LogAllocation::is_reservation(operation.written_bytes) ? error : 0;
     }
     log_allocation_.add_chunk(*chunk);
   }

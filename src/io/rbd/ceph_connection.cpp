@@ -164,6 +164,22 @@ std::vector<std::string> CephConnection::notify_watchers(const std::string& obje
   return replies;
 }
 
+std::string CephConnection::read_object(const std::string& name) const {
+  std::string bytes(4 << 20, '\0');
+  const int size = rados_read(get_pool(), name.c_str(), bytes.data(), bytes.size(), 0);
+  bytes.resize(size == -ENOENT ? 0 : require_success(size, "read " + escape_bytes(name)));
+  return bytes;
+}
+
+void CephConnection::write_object(const std::string& name, std::string_view bytes) const {
+  const std::unique_ptr<void, decltype(&rados_release_write_op)> operation(rados_create_write_op(),
+                                                                           rados_release_write_op);
+  rados_write_op_write_full(operation.get(), bytes.data(), bytes.size());
+  require_success(rados_write_op_operate(operation.get(), get_pool(), name.c_str(), nullptr,
+                                         LIBRADOS_OPERATION_FULL_FORCE),
+                  "write " + escape_bytes(name));
+}
+
 void CephConnection::run_map_barrier() const {
   require_success(rados_wait_for_latest_osdmap(get_cluster()), "get the latest OSD map");
 }

@@ -47,6 +47,10 @@ class CephConnection {
   // Returns the replies that arrive within `timeout`, which is a whole number of seconds.
   std::vector<std::string> notify_watchers(const std::string& object_name, std::string_view message,
                                            Duration timeout) const;
+  // Returns "" for a missing object. It has at most 4 MiB.
+  std::string read_object(const std::string& name) const;
+  // Replaces the object, also on a full pool.
+  void write_object(const std::string& name, std::string_view bytes) const;
   // Each OSD serves this client's later operations only once it has the current blocklist.
   void run_map_barrier() const;
   // Refuses a pool that the loss of one host could stall for good, or roll back.

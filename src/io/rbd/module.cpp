@@ -75,19 +75,28 @@ class RbdModule final : public Module {
   }
 
   std::string load_restore_state(const ClusterConfig& config) override {
-    const CephConnection connection(config.disk);
-    std::string state(kObjectSize, '\0');
-    const int size = rados_read(connection.get_pool(), get_restore_object_name(config).c_str(),
-                                state.data(), state.size(), 0);
-    state.resize(size == -ENOENT ? 0 : require_success(size, "read the state of the restore"));
-    return state;
+    return CephConnection(config.disk).read_object(get_restore_object_name(config));
   }
 
   void store_restore_state(const ClusterConfig& config, std::string_view state) override {
+    CephConnection(config.disk).write_object(get_restore_object_name(config), state);
+  }
+
+  std::string read_replaced_stamps(const ClusterConfig& config) override {
     const CephConnection connection(config.disk);
-    require_success(rados_write_full(connection.get_pool(), get_restore_object_name(config).c_str(),
-                                     state.data(), state.size()),
-                    "write the state of the restore");
+    const std::string id = connection.read_object(get_image_id_object_name(config.disk));
+    rbd_image_t image = nullptr;
+    const int result =
+        id.empty() ? -ENOENT
+                   : rbd_open_by_id_read_only(connection.get_pool(), id.c_str(), &image, nullptr);
+    if (result == -ENOENT) {
+      return {};
+    }
+    require_success(result, "open the replaced image");
+    const std::unique_ptr<void, decltype(&rbd_close)> owner(image, rbd_close);
+    std::string stamps(shared_storage::kStampAreaSize, '\0');
+    const ssize_t size = rbd_read(image, kStampAreaOffset, stamps.size(), stamps.data());
+    return std::cmp_equal(size, stamps.size()) ? stamps : "";  // It may be damaged in any way.
   }
 
   Result<std::unique_ptr<Snapshot>> take_snapshot(const ClusterConfig& config,

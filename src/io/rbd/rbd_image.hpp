@@ -23,6 +23,11 @@ constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
   return area == shared_storage::Area::log ? 0 : kStampAreaOffset;
 }
 
+// This object has the ID of the image that a member has last used under the configured name.
+inline std::string get_image_id_object_name(const DiskConfig& config) {
+  return "interlock_image." + config.rbd_image;
+}
+
 // Methods block, and throw as Module does.
 class RbdImage final : public AreaAccess {
  public:

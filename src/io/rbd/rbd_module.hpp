@@ -59,6 +59,9 @@ class Module {
   // empty at first.
   virtual std::string load_restore_state(const ClusterConfig& config) = 0;
   virtual void store_restore_state(const ClusterConfig& config, std::string_view state) = 0;
+  // Returns the stamp area of the image that a member has last used as disk.rbd_image, whatever its
+  // name is now, or "" if it is gone or unreadable.
+  virtual std::string read_replaced_stamps(const ClusterConfig& config) = 0;
   // Runs `verify_image`, fences the departed incarnations, and takes a snapshot. It has one instant
   // of all writes if `membership` is still current after the call. Returns an error, which a
   // repetition may cure, unless every member has confirmed the snapshot.

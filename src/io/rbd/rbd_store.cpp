@@ -53,12 +53,7 @@ class RbdDevice final : public shared_storage::DataDevice {
         return write_after_allocation(*chunk, offset, bytes, std::move(callback));
       }
     }
-    const bool is_data = area_ == Area::data;
-    return submit_operation({.offset = is_data ? offset & ~kDiskOwnerFlag : offset,
-                             .bytes = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                             .needs_owner_check = is_data && (offset & kDiskOwnerFlag) == 0,
-                             .callback = std::move(callback)},
-                            /*changes_area=*/true);
+    return submit_write(offset, bytes, std::move(callback));
   }
   Status flush(CompletionCallback callback) override {
     return submit_operation({.callback = std::move(callback)}, /*changes_area=*/true);
@@ -69,6 +64,16 @@ class RbdDevice final : public shared_storage::DataDevice {
   Duration get_oldest_operation_age() const override { return queue_.get_oldest_age(operations_); }
 
  private:
+  Status submit_write(std::uint64_t offset, std::span<const std::byte> bytes,
+                      CompletionCallback callback) {
+    const bool is_data = area_ == Area::data;
+    return submit_operation({.offset = is_data ? offset & ~kDiskOwnerFlag : offset,
+                             .bytes = {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                             .needs_owner_check = is_data && (offset & kDiskOwnerFlag) == 0,
+                             .callback = std::move(callback)},
+                            /*changes_area=*/true);
+  }
+
   // A full pool refuses only writes that create or extend an object.
   Status write_after_allocation(shared_storage::LogAllocation::Chunk chunk, std::uint64_t offset,
                                 std::span<const std::byte> bytes, CompletionCallback callback) {
@@ -78,6 +83,9 @@ class RbdDevice final : public shared_storage::DataDevice {
       if (status.is_ok()) {
         log_allocation_.add_chunk(chunk);
         status = write(offset, bytes, /*is_durable=*/true, finish);
+      } else if (status.get_code() == StatusCode::io_error &&
+                 !shared_storage::LogAllocation::is_reservation(bytes)) {
+        status = submit_write(offset, bytes, finish);
       }
       if (!status.is_ok()) {
         finish(status);
@@ -156,6 +164,7 @@ class ControlThread {
           !registry.try_register_writer(member)) {
         return false;
       }
+      connection.write_object(get_image_id_object_name(config.disk), image.get_id());
       participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
                           member);
       ClientList::register_exit_handler();

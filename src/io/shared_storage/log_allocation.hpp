@@ -17,7 +17,14 @@ class LogAllocation {
     std::uint64_t size = 0;
   };
 
-  // Returns one that the device must allocate before it writes the range, which is in the area.
+  // Whether a failed allocation fails the write of `bytes`. The log reserves space with blocks of
+  // zeros. Any other write may need only its own blocks, which a log of 0.5.0 has without their
+  // chunk.
+  static bool is_reservation(std::span<const std::byte> bytes) {
+    return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
+  }
+
+  // Returns one that the device allocates before it writes the range, which is in the area.
   std::optional<Chunk> find_missing_chunk(std::uint64_t offset, std::uint64_t size) const {
     for (std::uint64_t start = offset - offset % kLogAllocationSize; start < offset + size;
          start += kLogAllocationSize) {

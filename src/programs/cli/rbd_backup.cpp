@@ -6,16 +6,19 @@
 #include <thread>
 
 #include "backends/freshness.hpp"
+#include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
 #include "disk/image_backup.hpp"
 #include "disk/log_verification.hpp"
+#include "membership/lockspace_changes.hpp"
 #include "posix/files.hpp"
 #include "posix/system_call.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/fencing_clock.hpp"
 #include "rbd/rbd_module.hpp"
+#include "voter/stamp_table.hpp"
 #include "voter/voter_status.hpp"
 
 namespace interlock::cli {
@@ -212,6 +215,44 @@ std::optional<RestoreState> find_interrupted_restore(const ClusterConfig& config
              : std::nullopt;
 }
 
+// Edits `metadata`, which is that of a backup. Without a running node, the replaced image has the
+// newest settings, and bounds the epochs.
+void build_founding_record(const ClusterConfig& config, const VoterResetSurvey& survey,
+                           disk::ImageMetadata& metadata) {
+  const bool has_node_record = survey.nodes.newest_record.revision != 0;
+  const std::string stamps = has_node_record ? "" : rbd::load_module().read_replaced_stamps(config);
+  const auto settings = backends::find_newest_settings(stamps, config.cluster_id);
+  const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
+      voter::decode_stamp_table(stamps, shared_storage::kStampSlotSize, config.cluster_id));
+  const arbiter::RecordPosition backup_position{
+      metadata.record.revision == 0 ? 0 : decode_record(metadata.record.bytes).epoch,
+      metadata.record.revision};
+  const FencingToken highest_token = std::max(
+      survey.highest_token, FencingToken{stamped_position.epoch} << FencingClock::kCounterBitCount);
+  throw_if_error(end_incarnations(config, survey.nodes, highest_token,
+                                  {.is_replaced_in_place = true}, metadata));
+  const bool has_newer_settings = settings && settings->position > backup_position;
+  if (has_newer_settings) {
+    MembershipRecord record = decode_record(metadata.record.bytes);
+    carry_over_settings(
+        {.protocol_version = settings->protocol_version, .lockspaces = {settings->lockspaces}},
+        record);
+    validate_record(record);
+    metadata.record.bytes = encode_record(record);
+  }
+  if (!has_node_record &&
+      (!settings || settings->position < std::max(stamped_position, backup_position))) {
+    fmt::print(
+        "Neither a running node nor the replaced image has the newest settings, so changes since "
+        "the backup may be lost. Check `interlock lockspace list` before you start the nodes.\n");
+  }
+  if (has_newer_settings && settings->closed_lockspaces != 0) {
+    fmt::print(
+        "The replaced image had no room for some lists of users. Those lockspaces admit no user "
+        "until `interlock lockspace set --users`.\n");
+  }
+}
+
 Result<rbd::SnapshotMembership> make_snapshot_membership(const admin::StoredRecord& stored) {
   if (stored.revision == 0) {
     return Status(StatusCode::io_error, "the storage is empty, since no node has ever joined");
@@ -294,8 +335,7 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
     disk::ImageMetadata metadata = image.get_metadata();
     const std::string backup_metadata = disk::encode_metadata(metadata);
     if (!interrupted) {
-      throw_if_error(end_incarnations(config, survey->nodes, survey->highest_token,
-                                      {.is_replaced_in_place = true}, metadata));
+      build_founding_record(config, *survey, metadata);
       rbd::load_module().store_restore_state(
           config, encode(RestoreState{backup_metadata, disk::encode_metadata(metadata)}));
     } else if (interrupted->backup_metadata == backup_metadata) {
