@@ -126,13 +126,27 @@ def test_dedicated_connection_is_never_refused(cluster, name, connect):
     assert not is_refused(client)
 
 
-def test_refused_connection_can_release_its_own_locks(cluster, name, connect):
+@pytest.mark.bug("SOCK-11")
+def test_transaction_from_before_the_loss_completes(cluster, name, connect):
     holder = connect(cluster)
     holder.acquire_lock(f"{name}/held", "EX")
     lose_lock(connect, cluster, name)
-    assert is_refused(holder, "LOCK", name, "EX")
-    assert holder.run_command("UNLOCKALL") == 1
-    assert cluster.connect(1).can_lock(f"{name}/held")
+    holder.acquire_lock(name, "EX")
+    assert holder.run_command("UNLOCKALL") == 2
+    assert is_refused(holder)
+
+
+@pytest.mark.bug("SOCK-11")
+def test_block_from_before_the_loss_completes(cluster, name, connect):
+    holder, client = cluster.connect(1, protocol=3), connect(cluster)
+    holder.acquire_lock(f"{name}/busy", "EX")
+    client.send_pipeline([("MULTI",), ("LOCK", f"{name}/busy", "EX"), ("UNLOCKALL",),
+                          ("LOCK", name, "EX"), ("UNLOCKALL",), ("EXEC",)])
+    assert holder.read_push()[0] == "blocking"
+    lose_lock(connect, cluster, name)
+    holder.run_command("UNLOCKALL")
+    assert [client.read_reply() for _ in range(6)][-1][1::2] == [1, 1]
+    assert is_refused(client)
 
 
 @pytest.mark.bug("SOCK-1")

@@ -340,9 +340,7 @@ void ClientSession::run_release_slice() {
       begin_release(*locks_.find_any_lock(/*is_transactional=*/false),
                     /*is_ended_with_transaction=*/false, reply);
     } else {
-      if (scope_ == SessionScope::transaction && locks_.get_size() == 0) {
-        scope_ = SessionScope::none;
-      }
+      end_transaction_scope();
       task_ = Task::none;
       count_awaited_event(StatusCode::ok);
       return;

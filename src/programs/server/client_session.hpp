@@ -59,8 +59,7 @@ inline ConnectionId get_event_connection(const Event& event) {
 //   4. A fence ends nothing without the client's knowledge: a session that had a granted lock stays
 //      fenced, and any other that had a command or transaction in progress gets FENCED once.
 //   5. No lock is released by close() before LockLosses has the loss. While
-//      may_have_lost_locks(), no command starts but a query or a release of the session's own
-//      locks.
+//      may_have_lost_locks(), no lock or disk command starts.
 //
 // Not thread-safe. It may be destroyed once is_finished(), or after fence().
 class ClientSession {
@@ -92,9 +91,16 @@ class ClientSession {
   // Reconnections.
 
   void begin_scope(SessionScope scope) { scope_ = std::max(scope_, scope); }
-  // Whether the client may take this connection for one that has ended.
+  // UNLOCKALL or TXN.END has run, or was refused.
+  void end_transaction_scope() {
+    if (scope_ == SessionScope::transaction && locks_.get_size() == 0) {
+      scope_ = SessionScope::none;
+    }
+  }
+  // Whether the client may take this connection for one that has ended. One with a lock or a
+  // running block began that before the loss, and a refusal would leave half of its update.
   bool may_have_lost_locks() {
-    return scope_ == SessionScope::none &&
+    return scope_ == SessionScope::none && locks_.get_size() == 0 && !block_.is_executing() &&
            server_.lock_losses.has_loss(process_id_, get_process_start_time(), id_);
   }
   // A lock or disk command starts, so the end of the connection will be a loss.

@@ -142,11 +142,6 @@ bool refuse_after_lock_loss(ClientSession& session, const Command& command) {
   if (command.requirement < Requirement::member || !session.may_have_lost_locks()) [[likely]] {
     return false;
   }
-  const std::array releases{run_unlock, run_unlock_all, run_cancel, run_transaction_end};
-  if (session.get_locks().get_size() != 0 &&
-      std::ranges::find(releases, command.run) != releases.end()) {
-    return false;
-  }
   session.get_writer().write_error(
       "LOCKSLOST",
       "this process may have lost locks with another connection, whose commands may have taken "
@@ -154,8 +149,11 @@ bool refuse_after_lock_loss(ClientSession& session, const Command& command) {
   return true;
 }
 
-Progress refuse_command(ClientSession& session, StatusCode code,
+Progress refuse_command(ClientSession& session, const Command& command, StatusCode code,
                         RetryCause cause = RetryCause::none) {
+  if (command.run == run_unlock_all || command.run == run_transaction_end) {
+    session.end_transaction_scope();
+  }
   session.get_writer().write_error(code, cause);
   return Progress::done;
 }
@@ -200,7 +198,7 @@ Progress run_command(ClientSession& session, Arguments arguments) {
   if (command->requirement != Requirement::none) {
     const ServerState& server = session.get_server();
     if (session.report_fence() || session.may_block_rejoin()) {
-      return refuse_command(session, StatusCode::fenced);
+      return refuse_command(session, *command, StatusCode::fenced);
     }
     if (refuse_after_lock_loss(session, *command)) {
       return Progress::done;
@@ -215,7 +213,7 @@ Progress run_command(ClientSession& session, Arguments arguments) {
       return Progress::blocked;
     }
     if (!server.service) {
-      return refuse_command(session, StatusCode::retryable, RetryCause::not_member);
+      return refuse_command(session, *command, StatusCode::retryable, RetryCause::not_member);
     }
     // The engine checks the user of ATTACH.
     if (command->run != run_attach) {

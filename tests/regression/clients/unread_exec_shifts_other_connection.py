@@ -9,6 +9,7 @@ another node holds in EX. Expected: one reply for each command, so CONFLICT for 
 --control reads the reply before the close.
 """
 
+import contextlib
 import sys
 import time
 
@@ -33,7 +34,8 @@ def check_replies():
 
         client = redis.Redis(unix_socket_path=str(cluster.directory / "node-0.sock"),
                              single_connection_client=True)
-        client.execute_command("SESSION.BEGIN", "DEDICATED")
+        with contextlib.suppress(redis.ResponseError):  # 0.5.0 does not know it.
+            client.execute_command("SESSION.BEGIN", "DEDICATED")
         outcomes = []
         for command in (("MULTI",), ("LOCK", "ledger", "EX"), ("UNLOCKALL",), ("EXEC",),
                         ("LOCK", "free seat", "EX", "NOWAIT"), ("UNLOCKALL",),
