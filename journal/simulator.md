@@ -255,4 +255,4 @@ Those from 4020270110 did not finish within 400 s. The causes below come from re
 | 20325872 | An adoption has no answer. | The check. It samples the exemption for an overlapping orphan every 25 ms, and the orphan was purged between two samples. |
 | 20331672 | `retryable` without a cause | Probably the check. The request had waited 8.5 s through faults, and a slow demoted member counts for up to 1 s after the cluster is stable. |
 | 2020284788 | `prepare_rollback` returned true. | Probably the simulated client. Its node had been evicted, and the model no longer has the held mode that the client compares with. |
-| 5020275108 | An adopted lock is no orphan. | **Not analyzed (REC-65).** A handler adopted a range in EX, lowered it to PW and orphaned it. Three adoptions in PW got `retryable`, and a second handler then adopted it in EX. |
+| 5020275108 | An adopted lock is no orphan. | [The check (REC-65).](bugs/rec-65-lowered-orphan-of-handler.md) A handler adopted a range in EX, lowered it to PW and orphaned it. Three adoptions in PW got `retryable`, and a second handler then adopted it in EX. |

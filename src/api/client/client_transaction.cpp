@@ -199,7 +199,7 @@ void ClientTransaction::transfer_fast_locks(ClientSession& session) {
 }
 
 Status ClientTransaction::submit_prepare(ClientSession& session, Operation operation,
-                                         std::string_view global_id) {
+                                         std::string_view global_id, MonotonicTime call_time) {
   const std::lock_guard lock(mutex_);
   INTERLOCK_RETURN_IF_ERROR(check_running());
   INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
@@ -210,6 +210,7 @@ Status ClientTransaction::submit_prepare(ClientSession& session, Operation opera
     savepoints_->record_prepare();
   }
   operation.type = OperationType::prepare_transaction;
+  operation.size = std::bit_cast<std::uint64_t>(get_client().convert_to_node_time(call_time));
   operation.transaction = handle_;
   session.submit_operation(operation, global_id);
   return {};

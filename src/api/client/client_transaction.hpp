@@ -61,7 +61,8 @@ class ClientTransaction {
   // Calls `undo` after SavepointLog::begin_rollback(). No request is submitted meanwhile.
   Status roll_back_to(Savepoint savepoint, const UndoFunction& undo);
   // Submits `operation`, which has the port, as a prepare_transaction. It ends with one event.
-  Status submit_prepare(ClientSession& session, Operation operation, std::string_view global_id);
+  Status submit_prepare(ClientSession& session, Operation operation, std::string_view global_id,
+                        MonotonicTime call_time);
   // Restricts the later adoptions to the locks of that prepared transaction.
   Status bind_global_id(std::string_view global_id);
   // Asks the engine. Also true while a prepare is unanswered.

@@ -7,6 +7,7 @@
 #include "dispatch/grant_data_table.hpp"
 #include "dispatch/lockspace_pages.hpp"
 #include "dispatch/process_table.hpp"
+#include "dispatch/recent_ends.hpp"
 #include "dispatch/recovery_handlers.hpp"
 #include "dispatch/upgrade_publisher.hpp"
 #include "protocol/fair_share.hpp"
@@ -59,6 +60,7 @@ struct DispatchContext {
   LockspacePages lockspace_pages{engine, page};
   RecoveryHandlers recovery_handlers{engine, ports};
   AdoptedLocks adopted_locks;
+  RecentEnds recent_ends;
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   std::function<void()> route_events;  // See Dispatcher::route_events().

@@ -633,6 +633,11 @@ bool Dispatcher::is_adoption_unconfirmed(void* notice_context) {
   return index != 0 && context_.clients[client_id]->unconfirmed_adoptions.contains(index);
 }
 
+// The engine's time may precede the arrival of the message.
+void Dispatcher::record_end_by_id(std::string_view global_id) {
+  context_.recent_ends.record_end(posix::read_boot_clock(), global_id);
+}
+
 bool Dispatcher::is_adoption_awaited(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
   return is_adoption_unconfirmed(notice_context) &&

@@ -177,7 +177,7 @@ void OperationExecutor::run_submitted(SessionState& session, std::string_view pa
     case OperationType::detach_lock:
       return engine_.detach_lock(get_transaction(), get_lock());
     case OperationType::prepare_transaction:
-      return engine_.prepare_transaction(get_transaction(), get_name(), get_target());
+      return prepare_transaction();
     case OperationType::bind_global_id:
       return engine_.bind_global_id(get_transaction(), get_name());
     case OperationType::end_transaction:
@@ -493,6 +493,17 @@ Status OperationExecutor::request_lock() {
   const Result<LockId> lock = engine_.request_lock(request);
   complete_binding(lock.is_ok() ? *lock : LockId::none);
   return lock.is_ok() ? Status() : lock.get_status();
+}
+
+Status OperationExecutor::prepare_transaction() {
+  const Duration clock_error = client_.is_attached() ? kMaxClockError : Duration();
+  const auto call_time =
+      std::min(std::bit_cast<MonotonicTime>(operation_.size), kNever - clock_error);
+  if (operation_.size != 0 &&
+      context_.recent_ends.may_have_ended(call_time + clock_error, get_name())) {
+    return {StatusCode::cancelled, "an end of its global ID has overtaken the prepare"};
+  }
+  return engine_.prepare_transaction(get_transaction(), get_name(), get_target());
 }
 
 // The keeper stops waiting for a discarded adoption too, but any end of that lock leaves an orphan.

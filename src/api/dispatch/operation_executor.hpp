@@ -83,6 +83,7 @@ class OperationExecutor {
   QueryResultReply take_query_result();
   Status complete_recovery();
   void confirm_adoption();
+  Status prepare_transaction();
 
   // These are in executor_pages.cpp.
   Status request_grant_data();  // Also for read_page.

@@ -19,6 +19,8 @@ interlock_add_test(api_model SOURCES api_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(fault_model SOURCES fault_model_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
+interlock_add_test(prepared_model SHARDS 4 SOURCES prepared_model_test.cpp
+                   LIBRARIES interlock_runtime interlock_cluster)
 interlock_add_test(allocation_failure SOURCES allocation_failure_test.cpp
                    LIBRARIES interlock_runtime interlock_cluster)
 if(INTERLOCK_BUILD_TESTS)
@@ -34,8 +36,8 @@ if(INTERLOCK_BUILD_TESTS)
   add_executable(page_benchmark testing/page_benchmark.cpp)
   target_link_libraries(page_benchmark PRIVATE interlock_runtime interlock_cluster)
   foreach(target allocation_failure_test api_model_test call_benchmark fault_model_test
-                 lockspace_benchmark page_benchmark page_test range_benchmark range_lock_test
-                 runtime_test)
+                 lockspace_benchmark page_benchmark page_test prepared_model_test range_benchmark
+                 range_lock_test runtime_test)
     add_dependencies(${target} interlock_cli)
   endforeach()
 endif()

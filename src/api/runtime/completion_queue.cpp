@@ -299,23 +299,30 @@ Status CompletionQueue::end_transaction(Transaction& transaction, const ReleaseO
                         std::bind_front(&detail::ClientTransaction::end, *state));
 }
 
-Status CompletionQueue::prepare_transaction(Transaction& transaction, std::string_view global_id,
-                                            void* context) {
-  const posix::CancellationGuard cancellation_guard;
-  const auto state = HandleAccess::get_transaction(queue_->get_client(), &transaction);
+Status submit_prepare(CompletionQueue& queue, Transaction& transaction, std::string_view global_id,
+                      MonotonicTime call_time, void* context) {
+  EventQueue& events = HandleAccess::get_queue(queue);
+  const auto state = HandleAccess::get_transaction(events.get_client(), &transaction);
   INTERLOCK_RETURN_IF_ERROR(state.get_status());
-  INTERLOCK_RETURN_IF_ERROR(queue_->get_client().check_running());
-  EventQueue::Submission submission(*queue_);
+  INTERLOCK_RETURN_IF_ERROR(events.get_client().check_running());
+  EventQueue::Submission submission(events);
   INTERLOCK_RETURN_IF_ERROR(submission.check_backlog());
-  const detail::Client::FailureGuard failure_guard(queue_->get_client());
+  const detail::Client::FailureGuard failure_guard(events.get_client());
   const PoolIndex index =
       submission.add_operation({.type = OperationType::prepare_transaction, .context = context});
-  Status status = (*state)->submit_prepare(
-      submission.get_session(), {.port = queue_->get_port(), .context = index}, global_id);
+  Status status =
+      (*state)->submit_prepare(submission.get_session(),
+                               {.port = events.get_port(), .context = index}, global_id, call_time);
   if (!status.is_ok()) {
     submission.get_pending().remove_operation(index);
   }
   return status;
+}
+
+Status CompletionQueue::prepare_transaction(Transaction& transaction, std::string_view global_id,
+                                            void* context) {
+  const posix::CancellationGuard cancellation_guard;
+  return submit_prepare(*this, transaction, global_id, posix::read_boot_clock(), context);
 }
 
 Status CompletionQueue::locate(std::string_view name, void* context) {

@@ -219,5 +219,36 @@ TEST_P(PreparedTransactionTest, SurvivesStopOfAllNodes) {
 
 INSTANTIATE_TEST_SUITE_P(, PreparedTransactionTest, testing::Bool());
 
+class PreparedQuotaTest : public ClusterFixture {
+ protected:
+  PreparedQuotaTest()
+      : ClusterFixture([](ClusterConfig& config) { config.limits.max_transaction_count = 2; }) {}
+};
+
+TEST_F(PreparedQuotaTest, TransactionQuotaRefusesNoAdoption) {
+  open_nodes();
+  Transaction prepared = begin_transaction(1);
+  EXPECT_OK(prepared.acquire("row", Mode::EX));
+  EXPECT_OK(prepared.prepare("xa"));
+  EXPECT_OK(prepared.end({.acknowledge = true, .orphan = true}));
+  std::array others{begin_transaction(0), begin_transaction(0)};
+  for (Transaction& other : others) {
+    EXPECT_OK(other.acquire("table", Mode::CW));
+  }
+  EXPECT_CODE(nodes_[0].begin_transaction(), retryable);
+  EXPECT_EQ(get_value(nodes_[0].adopt_prepared_transaction("xa")).locks.size(), 1U);
+}
+
+TEST_F(JoinedClusterFixture, EndByIdCancelsOnlyPrepareThatWasCalledBeforeIt) {
+  Transaction transaction = begin_transaction(1);
+  CompletionQueue queue = create_queue(1);
+  EXPECT_OK(transaction.acquire("row", Mode::EX));
+  const MonotonicTime call_time = posix::read_boot_clock();
+  EXPECT_FALSE(get_value(nodes_[2].end_prepared_transaction("xa")));
+  EXPECT_OK(submit_prepare(queue, transaction, "xa", call_time, nullptr));
+  EXPECT_EQ(take_event(queue).status, StatusCode::cancelled);
+  EXPECT_OK(transaction.prepare("xa"));
+}
+
 }  // namespace
 }  // namespace interlock

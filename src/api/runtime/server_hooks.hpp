@@ -94,6 +94,10 @@ Status bind_global_id(Transaction& transaction, std::string_view global_id);
 void finish_adoption(Transaction& transaction);
 // As Node::join_transaction(), for such an adoption, which no quota refuses.
 Result<Transaction> begin_adoption(Node& node, TransactionId id, const TransactionOptions& options);
+// As CompletionQueue::prepare_transaction(). An end of `global_id` after `call_time`, which is of
+// the boot clock, cancels or awaits it.
+Status submit_prepare(CompletionQueue& queue, Transaction& transaction, std::string_view global_id,
+                      MonotonicTime call_time, void* context);
 // Whether the transaction is prepared, or its prepare is unanswered.
 Result<bool> query_prepared_state(Transaction& transaction);
 

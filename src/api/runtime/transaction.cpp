@@ -144,7 +144,8 @@ Status Transaction::prepare(std::string_view global_id) {
   ClientSession& session = *state_->get_client().get_session();
   Operation operation;
   session.begin_call(operation);
-  INTERLOCK_RETURN_IF_ERROR(state_->submit_prepare(session, operation, global_id));
+  INTERLOCK_RETURN_IF_ERROR(
+      state_->submit_prepare(session, operation, global_id, posix::read_boot_clock()));
   return describe_prepare_outcome(session.wait_for_outcome());
 }
 

@@ -59,7 +59,7 @@ enum class OperationType : std::uint8_t {
   attach_lock,          // transaction, lock.
   detach_lock,          // transaction, lock.
   cancel_requests,      // transaction -> bool.
-  prepare_transaction,  // transaction, payload (global ID).
+  prepare_transaction,  // transaction, payload (global ID), size (the call's time, or 0).
   bind_global_id,       // transaction, payload.
   end_transaction,      // transaction.
   read_disk,            // argument (offset), size, lock (buffer address or descriptor tag),

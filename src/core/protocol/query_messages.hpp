@@ -36,6 +36,7 @@ struct OwnerQuery {
   std::vector<LockId> locks;
   // In the first part for an owner, who adds the locks on `name` whose SplitMessage is in flight.
   std::string_view name;
+  AddedField<9, std::vector<LockId>> persistent_locks;  // Those of `locks`.
 };
 
 struct ReportedLock {
@@ -49,6 +50,8 @@ struct LockQueryReport {
   std::vector<ReportedLock> locks;
   bool ends_part = false;
   std::uint32_t part_count = 0;  // From the master, whose own answer is one of them. Otherwise 0.
+  // One of OwnerQuery::persistent_locks has ended. Another member's lock may have replaced it.
+  AddedField<9, bool> lacks_persistent_lock;
 };
 
 }  // namespace interlock

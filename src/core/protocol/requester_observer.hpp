@@ -29,6 +29,9 @@ class RequesterObserver {
   virtual bool is_adoption_awaited(void* notice_context) {
     return is_adoption_unconfirmed(notice_context);
   }
+  // An end of `global_id` has found no prepared transaction. The driver must cancel each prepare of
+  // that ID that has been called, and that it has yet to pass to the engine.
+  virtual void record_end_by_id(std::string_view /*global_id*/) {}
   // Whether the lock's client has been stopped. Its request has then had its outcome, and the lock
   // ends without waiting for any other.
   virtual bool is_client_stopped(void* /*notice_context*/) { return false; }

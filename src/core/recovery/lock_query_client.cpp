@@ -12,6 +12,9 @@ constexpr std::size_t kMaxUnansweredRoundCount = 16;
 // Includes the rounds that await their barrier, and so the slowest member. start_rounds() takes
 // time quadratic in it.
 constexpr std::size_t kMaxRoundCount = 128;
+// A round is repeated if a persistent lock may have passed to a member that was not asked. Ordinary
+// releases look the same, and could go on for ever.
+constexpr std::uint32_t kMaxRepetitionCount = 16;
 
 // Holders, queued conversions, queued new requests, and then the requests without a position.
 auto get_queue_key(const ReportedLock& lock) {
@@ -63,17 +66,28 @@ void LockQueryClient::start_rounds() {
     }
     const std::uint64_t round_id = ++last_query_id_;
     rounds_[round_id] = {*name, std::move(waiting_queries_.extract(*name).mapped())};
-    context_.outbox.send(shard_map_.get_directory_node(HashedName(*name)),
-                         ResourceQuery{{context_.view.epoch, context_.self, *name}, round_id});
+    send_query(round_id, *name);
     name = waiting_names_.erase(name);
     ++unanswered_count;
   }
 }
 
+void LockQueryClient::send_query(std::uint64_t round_id, std::string_view name) {
+  context_.outbox.send(shard_map_.get_directory_node(HashedName(name)),
+                       ResourceQuery{{context_.view.epoch, context_.self, name}, round_id});
+}
+
 void LockQueryClient::record_part(Round& round, const LockQueryReport& report) {
   round.locks.insert(report.locks.begin(), report.locks.end());
   round.part_count += report.part_count;
+  round.lacks_persistent_lock |= report.lacks_persistent_lock.value;
   if (report.ends_part && ++round.finished_part_count == round.part_count) {
+    if (std::exchange(round.lacks_persistent_lock, false) &&
+        round.repetition_count++ < kMaxRepetitionCount) {
+      round.locks.clear();
+      round.part_count = round.finished_part_count = 0;
+      return send_query(report.query, round.name);
+    }
     // The master may not know of its demotion. A serving member then announces the new epoch first.
     barrier_.start_barrier([this, round_id = report.query] { deliver_round(round_id); });
     start_rounds();

@@ -54,10 +54,13 @@ class LockQueryClient {
     EncodedList<LockDetails> result;
     std::uint32_t part_count = 0;  // 0 while it is unknown.
     std::uint32_t finished_part_count = 0;
+    std::uint32_t repetition_count = 0;
+    bool lacks_persistent_lock = false;
   };
 
   void enqueue_query(std::uint64_t id, const std::string& name);
   void start_rounds();
+  void send_query(std::uint64_t round_id, std::string_view name);
   void record_part(Round& round, const LockQueryReport& report);
   // Runs one slice of the locks and then the queries of a complete round, and schedules the next.
   void deliver_round(std::uint64_t round_id);

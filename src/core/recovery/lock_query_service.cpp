@@ -1,20 +1,35 @@
 #include "recovery/lock_query_service.hpp"
 
 #include <map>
+#include <span>
 
 #include "protocol/validation.hpp"
 
 namespace interlock {
 namespace {
 
+struct ListedLock {
+  LockId id = LockId::none;
+  bool is_persistent = false;
+};
+using LocksByOwner = std::map<MemberId, std::vector<ListedLock>>;
+
 // Sends `query` to each owner, with its locks, in parts. Returns their number.
 std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
-                                 const std::map<MemberId, std::vector<LockId>>& locks_by_owner) {
+                                 const LocksByOwner& locks_by_owner) {
   std::uint32_t part_count = 0;
   const std::string_view name = query.name;
   for (const auto& [owner, locks] : locks_by_owner) {
     for (auto first = locks.begin(); first != locks.end(); first += std::ssize(query.locks)) {
-      query.locks.assign(first, first + std::min(kMaxLocksPerMessage, locks.end() - first));
+      query.locks.clear();
+      query.persistent_locks.value.clear();
+      for (const ListedLock& lock :
+           std::span(first, first + std::min(kMaxLocksPerMessage, locks.end() - first))) {
+        query.locks.push_back(lock.id);
+        if (lock.is_persistent && context.view.protocol_version >= 9) {
+          query.persistent_locks.value.push_back(lock.id);
+        }
+      }
       query.name = first == locks.begin() ? name : "";
       context.send(owner, query);
       ++part_count;
@@ -70,7 +85,7 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
     });
   }
   LockQueryReport report{query.query};
-  std::map<MemberId, std::vector<LockId>> locks_by_owner;
+  LocksByOwner locks_by_owner;
   if (const PoolIndex resource = serving_.master.get_resources().find(name)) {
     const LockQueues& queues = serving_.master.get_queues();
     queues.visit_locks(serving_.master.get_resources()[resource].queues, [&](PoolIndex index) {
@@ -79,7 +94,7 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
       }
       const MasterLock& lock = queues.get_lock(index);
       if (context_.view.contains(lock.owner)) {
-        locks_by_owner[lock.owner].push_back(lock.id);
+        locks_by_owner[lock.owner].push_back({lock.id, lock.is_persistent});
       } else if (lock.held_mode) {
         append_lock(route.origin, report,
                     {{.name = std::string(route.name),
@@ -133,6 +148,8 @@ void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& que
       append_own_lock(lock);
     }
   }
+  report.lacks_persistent_lock.value = std::ranges::any_of(
+      query.persistent_locks.value, [&](LockId id) { return table.find_lock(id) == 0; });
   report.ends_part = true;
   context_.send(query.origin, report);
 }

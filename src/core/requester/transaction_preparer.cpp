@@ -156,6 +156,7 @@ void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCod
 }
 
 void TransactionPreparer::handle_message(MemberId sender, const PrepareFlushRequest& request) {
+  context_.observer->record_end_by_id(request.global_id);
   const auto flush = std::make_shared<Flush>(Flush{sender, request.number, 1});
   for (auto& [handle, preparation] : preparations_) {
     if (preparation.global_id == request.global_id) {

@@ -79,6 +79,9 @@ class ClientSession {
   SessionLockspace& get_lockspace() { return lockspace_; }
   LockSet& get_locks() { return locks_; }
   SavepointLog& get_savepoints() { return savepoints_; }
+  void set_close_check(std::function<bool()> check) { close_check_ = std::move(check); }
+  // Whether the client has closed its connection by now, even if close() has yet to follow.
+  bool poll_client_closed() const { return close_check_ && close_check_(); }
   RespWriter& get_writer() { return writer_; }
   CommandBlock& get_block() { return block_; }
   bool is_fenced() const { return is_fenced_; }
@@ -277,6 +280,7 @@ class ClientSession {
   SavepointLog savepoints_;
   std::multimap<std::string, LockId, std::less<>> unsent_exchanges_;  // By name.
   std::multimap<std::string, LockId, std::less<>> sent_exchanges_;
+  std::function<bool()> close_check_;
   std::optional<PendingReply> reply_;
   Task task_ = Task::none;
   ReleaseOptions release_options_;  // Of the releases in progress.

@@ -137,6 +137,11 @@ void ClientSocket::end_write(ByteQueue& output) {
   }
 }
 
+bool ClientSocket::poll_peer_closed() const {
+  pollfd request{socket_.get()};
+  return has_peer_closed_ || poll(&request, 1, 0) == 1;
+}
+
 // The peer's close() also empties its queue, but sets POLLHUP before that.
 bool ClientSocket::is_output_read() const {
   int unread_size = 0;

@@ -25,6 +25,8 @@ class ClientSocket {
   // The peer sends no more, but may still read.
   bool has_peer_shut_down() const { return has_peer_shut_down_; }
   bool has_peer_closed() const { return has_peer_closed_; }
+  // The same, without waiting for epoll. Makes a system call.
+  bool poll_peer_closed() const;
   std::uint32_t get_peer_process_id() const;
   std::uint32_t get_peer_user_id() const;
 

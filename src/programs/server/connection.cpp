@@ -17,7 +17,9 @@ constexpr std::size_t kMinHandOverCommandCount = 3;
 Connection::Connection(ConnectionId id, posix::FileDescriptor socket, int epoll,
                        IoThreadPool& io_threads, ServerState& server)
     : socket_(std::move(socket), epoll, id, io_threads),
-      session_(id, socket_.get_peer_process_id(), socket_.get_peer_user_id(), server) {}
+      session_(id, socket_.get_peer_process_id(), socket_.get_peer_user_id(), server) {
+  session_.set_close_check([this] { return socket_.poll_peer_closed(); });
+}
 
 bool Connection::should_read() const {
   return socket_.is_readable() && !session_.has_input_ended() &&

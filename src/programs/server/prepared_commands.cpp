@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "base/status_macros.hpp"
+#include "posix/clock.hpp"
 #include "runtime/prepared_errors.hpp"
 #include "runtime/server_hooks.hpp"
 #include "server/command_arguments.hpp"
@@ -19,12 +20,18 @@ Progress submit_prepared_query(ClientSession& session, const LockQuery& query, P
 
 }  // namespace
 
+// A client that has closed its connection may already have ended the transaction by its ID. If it
+// closes after the check, that end follows `call_time`.
 Progress run_transaction_prepare(ClientSession& session, Arguments arguments) {
+  const MonotonicTime call_time = posix::read_boot_clock();
+  if (session.poll_client_closed()) {
+    return session.reply_with_status({StatusCode::cancelled, "the connection is closed"});
+  }
   const Result<Transaction*> transaction = session.get_transaction();
   session.get_savepoints().record_prepare();
   return session.await_event(transaction.is_ok()
-                                 ? session.get_service().queue.prepare_transaction(
-                                       **transaction, arguments[0], session.get_context())
+                                 ? submit_prepare(session.get_service().queue, **transaction,
+                                                  arguments[0], call_time, session.get_context())
                                  : transaction.get_status(),
                              {.type = ReplyType::prepare});
 }

@@ -1,5 +1,5 @@
-# case: PAGE-1 @race
-# case: PAGE-1 --exclusive @race
+# case: PAGE-1
+# case: PAGE-1 --exclusive
 """The recovery of a page never ends if the failed node kept an orphan on that page.
 
 Node 0, the oldest member, attaches an unwritten page and releases it. A session of node 1 reads the

@@ -1,4 +1,4 @@
-# case: PREP-13 @race
+# case: PREP-13
 """At its lockspace's lock quota, a node refuses adoptions.
 
 Trigger: the lockspace `sales` has `--max-lock-count 8`. It has an orphan and a prepared

@@ -1,4 +1,4 @@
-# case: PREP-14 @race
+# case: PREP-14
 """If one lockspace's handler dies after another has completed, no other node gets the recovery.
 
 Trigger: `default` and `sales` have recovery handlers on nodes 0 and 1. Node 2 fails with an EX

@@ -1,4 +1,4 @@
-# case: PREP-2 @race
+# case: PREP-2
 """An adoption whose grant the application never receives must leave the orphan.
 
 Trigger: a process requests the adoption of an orphan on a CompletionQueue, in a transaction, and

@@ -1,4 +1,4 @@
-# case: PREP-19 @race
+# case: PREP-19
 """After `upgrade finalize`, a prepared transaction with an `interlock/page/` name is not adoptable.
 
 The name was valid when it was prepared. Expected: the transaction can be adopted, or `finalize`

@@ -1,4 +1,4 @@
-# case: PREP-4 @race
+# case: PREP-4
 """A lock whose prepare a crash has interrupted must count as a plain one in a handler's adoption.
 
 Trigger: on node 1, one transaction holds `table` in CW as a persistent lock. A second holds `table`

@@ -1,4 +1,4 @@
-# case: PREP-13 @race
+# case: PREP-13
 """The quota `--max-lock-count` must not refuse an adoption.
 
 Trigger: a transaction with 20 locks is prepared and orphaned in a lockspace. Other sessions then

@@ -1,4 +1,4 @@
-# case: PREP-18 @race
+# case: PREP-18
 """Only the locks that a prepare covers may count against its limit of 65,536.
 
 Trigger: a transaction holds 65,536 locks in CR and one in NL.

@@ -1,5 +1,5 @@
-# case: PREP-6 @race
-# case: PREP-6 --completed @race
+# case: PREP-6
+# case: PREP-6 --completed
 """A listing by another lockspace's handler makes an adoption replace the wrong persistent lock.
 
 Trigger: nodes 1 and 2 each hold a persistent PR lock on one name of `sales`, and fail together. The

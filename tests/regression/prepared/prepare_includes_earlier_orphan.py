@@ -1,4 +1,4 @@
-# case: PREP-1 @race
+# case: PREP-1
 """A prepare must cover only the locks that its transaction holds.
 
 Trigger: a transaction takes a persistent lock, leaves it as an orphan with UNLOCK ORPHAN, takes

@@ -1,4 +1,4 @@
-# case: PREP-10 @race
+# case: PREP-10
 """The locks that a recovery handler has prepared must not block its successor.
 
 Trigger: node 1 is killed with a plain and a persistent EX. The handler adopts both, prepares its

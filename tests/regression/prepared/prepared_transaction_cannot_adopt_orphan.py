@@ -1,4 +1,4 @@
-# case: PREP-12 @race
+# case: PREP-12
 """LOCK ADOPT in a prepared transaction must not deny that an orphan exists.
 
 Trigger: seat/1 has an orphan in EX. A connection whose transaction is prepared sends

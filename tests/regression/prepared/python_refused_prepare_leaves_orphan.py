@@ -1,4 +1,4 @@
-# case: PREP-17 @race
+# case: PREP-17
 """After a prepare that a full lock log has refused, a Python block must release its locks.
 
 Trigger: a Python transaction takes a persistent lock and a plain one. The lock log then fills, and

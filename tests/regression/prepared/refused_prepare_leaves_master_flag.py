@@ -1,4 +1,4 @@
-# case: PREP-3 @race
+# case: PREP-3
 """After a refused prepare, the masters must again treat the locks as not persistent.
 
 Trigger: on node 1, one transaction holds `table` in CW as a persistent lock. A second holds `table`

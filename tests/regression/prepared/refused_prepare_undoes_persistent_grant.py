@@ -1,4 +1,4 @@
-# case: PREP-5 @race
+# case: PREP-5
 """A refused prepare must not remove the persistence that a later conversion was granted.
 
 Trigger: while the keeper, node 0, is paused for a moment, a process submits a prepare with a used

@@ -1,4 +1,4 @@
-# case: PREP-8 @race
+# case: PREP-8
 """A repeated down-conversion of a persistent lock must wait for the lock log.
 
 Trigger: the keeper, node 0, is paused. Node 1 converts a persistent EX on a name of node 2 down to

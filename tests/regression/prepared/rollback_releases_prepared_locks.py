@@ -1,4 +1,4 @@
-# case: PREP-16 @race
+# case: PREP-16
 """A rollback to a savepoint from before the prepare releases and lowers prepared locks.
 
 A Python transaction creates a savepoint, takes two seats in EX, and prepares. It then rolls back

@@ -53,9 +53,14 @@ void OrphanModel::record_request(Lock& lock, const Request& request) {
   if (request.kind == RequestKind::adoption) {
     lock.resource->adopters.insert(lock.owner);
     unsettled_adoptions_.push_back({&lock, !request.options.adopt_orphan});
-    // A recovery handler can fail after it has published a higher mode.
+    if (!request.options.adopt_orphan) {
+      handler_locks_.insert(&lock);
+    }
+    // A recovery handler can fail after it has published a higher mode. The orphan of an earlier
+    // handler counts as retained, although that one's node is live.
     for (PersistentHold* hold : lock.resource->persistent_holds) {
-      if (!request.options.adopt_orphan && hold->may_be_orphan() && may_be_retained(*hold) &&
+      if (!request.options.adopt_orphan && hold->may_be_orphan() &&
+          (may_be_retained(*hold) || handler_locks_.contains(hold->lock)) &&
           hold->lock->range == lock.range) {
         hold->possible_modes.insert(request.mode);
       }

@@ -244,6 +244,20 @@ TEST_F(PersistentIdentityTest, UnansweredGuardDelaysNoOtherOrphan) {
   EXPECT_EQ(cluster_.wait_for_status(delayed_end), StatusCode::ok);
 }
 
+// API-104. The holder learns of the query only after a guard has replaced its lock.
+TEST_F(PersistentIdentityTest, QueryListsLockThatIsOrphanedMeanwhile) {
+  const TransactionHandle transaction = cluster_.acquire_locks(1, {row_});
+  ASSERT_EQ(prepare_transaction(1, transaction, "id"), StatusCode::ok);
+  network_.hold_link(2, 1);
+  const Outcome& query = cluster_.start_query(3, LockQueryType::resource, row_.name);
+  run_for(2ms);
+  cluster_.end_transaction(1, transaction, /*orphan=*/true);
+  run_for(15ms);
+  network_.release_link(2, 1);
+  ASSERT_EQ(cluster_.wait_for_status(query), StatusCode::ok);
+  EXPECT_TRUE(are_equal(decode_query_result(*query.locks), {row_}));
+}
+
 // PAGE-1. The parameters are the failed node, the orphan's mode, and its global ID.
 class OrphanOnPageTest
     : public PersistentIdentityTest,

@@ -203,6 +203,20 @@ TEST_F(RetainedAdoptionTest, TakesOverOrphanOfEarlierHandler) {
   EXPECT_TRUE(list_orphans().empty());
 }
 
+// REC-65. The failed node's EX stays retained throughout.
+TEST_F(RetainedAdoptionTest, TakesOverLoweredOrphanOfEarlierHandlerInOriginalMode) {
+  prepare_transaction(3, Mode::EX);
+  const MemberId member = crash_node();
+  ClientLock& lock = adopt_lock(Mode::EX);
+  client_.request_conversion(lock, Mode::PW, {.acknowledge = true});
+  ASSERT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  client_.release_lock(lock, {.acknowledge = true, .orphan = true});
+  cluster_.run_for(20ms);
+  adopt_lock(Mode::EX);
+  recover_member(member);
+  EXPECT_TRUE(list_orphans().empty());
+}
+
 TEST_F(RetainedAdoptionTest, LockThatAwaitsRecoveryIsNotAbsent) {
   const TransactionId prepared = prepare_transaction(3, Mode::EX).started.id;
   crash_node();
