@@ -10,6 +10,7 @@ namespace {
 // Bounds the encryption work for one peer in one loop iteration.
 constexpr std::size_t kMaxSendSize = 128 * 1024;
 constexpr std::uint32_t kSendsPerRoundTripSample = 256;
+constexpr int kRefusedTimePerDelay = 4;
 
 }  // namespace
 
@@ -195,6 +196,7 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   connection_->open_channels(environment_.send_queue);
   has_ever_connected_ = true;
   retry_delay_ = kMinRetryDelay;
+  first_refusal_time_ = kNever;
   next_attempt_time_ = now;
   logged_error_.clear();
   handle_progress(now, *connection_);
@@ -281,6 +283,14 @@ void Peer::receive_server_hello(MonotonicTime now, Connection& attempt, const Se
   if (!hello.is_ok() || hello->sender != member_) {
     schedule_retry(now, hello.is_ok() ? "another node answered" : hello.get_status().get_message(),
                    false);
+    // Each refusal costs both processes a TLS handshake, and that of an ended incarnation lasts
+    // until its eviction. A member that is about to learn of its join is delayed by only a
+    // fraction.
+    first_refusal_time_ = std::min(first_refusal_time_, now);
+    const Duration refused_time = now - first_refusal_time_;
+    next_attempt_time_ =
+        std::max(next_attempt_time_, now + std::min(refused_time / kRefusedTimePerDelay,
+                                                    2 * environment_.config.timing.stall_timeout));
     remove_attempt(attempt);
     return;
   }

@@ -106,6 +106,7 @@ class Peer final : public ConnectionOwner {
   const Connection* hello_attempt_ = nullptr;  // The attempt that has sent the last Hello.
   MonotonicTime next_attempt_time_;
   Duration retry_delay_ = kMinRetryDelay;
+  MonotonicTime first_refusal_time_ = kNever;  // Of a Hello, since the last connection.
   std::string logged_error_;
 };
 

@@ -189,6 +189,23 @@ TEST_F(TransportTest, AcceptsIncarnationAheadOfView) {
   exchange_messages();
 }
 
+TEST_F(TransportTest, BacksOffFromLastingRefusal) {
+  server_.start_transport();
+  start_endpoint(client_, kClient);
+  ASSERT_TRUE(run_until([this] { return client_.has_logged("has not joined yet"); }));
+  const Duration stall_timeout = client_.config.timing.stall_timeout;
+  run_for(8 * stall_timeout);
+  const std::size_t accepted_count = proxy_.get_accepted_count();
+  const MonotonicTime start_time = read_time();
+  run_for(8 * stall_timeout);
+  // max_retry_interval alone permits five attempts for each stall_timeout.
+  EXPECT_LE(proxy_.get_accepted_count() - accepted_count,
+            1 + (read_time() - start_time) / stall_timeout);
+
+  server_.transport.value().set_view(read_time(), kServer, view_);
+  exchange_messages();
+}
+
 TEST_F(TransportTest, RefusesEvictedIncarnation) {
   start_endpoints();
   exchange_messages();

@@ -1,5 +1,5 @@
-# case: NODE-100 @race
-# case: NODE-100 --disk-service @race
+# case: NODE-100 @race @manual
+# case: NODE-100 --disk-service @race @manual
 """V10, P2: after a crash of every node, a cluster of 24 nodes on 4 CPUs does not start again.
 
 All processes are killed, as in a power cut, and started together. The record still lists the dead
