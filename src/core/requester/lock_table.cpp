@@ -221,6 +221,9 @@ void LockTable::set_request_state(LockIndex lock, RequestState state) {
   }
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
+    if (state == RequestState::undelivered) {
+      request.dispatch_time = context_.now;  // Its wait in the queue was no stall.
+    }
     // A rebuild repeats the position, which must not fail the confirmation of a cycle.
     locks_[lock].version += state == RequestState::queued ? 0 : 1;
   } else if (request.state_ == RequestState::undelivered) {

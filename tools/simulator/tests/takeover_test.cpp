@@ -372,6 +372,25 @@ TEST_F(TakeoverTest, RefusesNoYoungRequestDuringLongRecovery) {
   }
 }
 
+// The slow link to the keeper keeps the grant undelivered across a check for stalled requests.
+TEST_F(TakeoverTest, RefusesNoFreshPersistentGrantDuringLongRecovery) {
+  const std::string name = make_name(2, 1);
+  crash_node();
+  cluster_.run_for(9s);
+  for (int count = 0; count < 50; ++count) {
+    ClientLock& holder = acquire_lock(2, name, Mode::EX);
+    ClientLock& waiter = request_lock(1, name, Mode::EX, {.persistent = true});
+    cluster_.run_for(600ms);
+    cluster_.get_network().hold_link(1, 0);
+    client_.release_lock(holder);
+    cluster_.run_for(40ms);
+    cluster_.get_network().release_link(1, 0);
+    ASSERT_EQ(cluster_.wait_for_outcome(waiter), StatusCode::ok);
+    client_.release_lock(waiter);
+    cluster_.run_for(10ms);
+  }
+}
+
 // Each transaction holds the train while it waits for a retained seat, and then rolls back.
 TEST_F(TakeoverTest, BoundsIndirectWaitsInLongRecovery) {
   const std::string train = make_name(1);
