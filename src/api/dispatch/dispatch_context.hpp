@@ -64,7 +64,7 @@ struct DispatchContext {
   DelegationPublisher publisher{engine, page.delegations, active_sessions};
   UpgradePublisher upgrades{engine};
   std::function<void()> route_events;  // See Dispatcher::route_events().
-  std::uint64_t work_count = 0;        // Ended locks, and KiB of pages.
+  std::uint64_t work_count = 0;        // Ended or prepared locks, and KiB of pages.
   Duration longest_silence{};
   MonotonicTime deferral_deadline = kNever;  // The earliest one in a client's WriteBarrier.
   std::deque<CompletedWrite> completed_writes{};

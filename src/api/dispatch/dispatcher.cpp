@@ -12,6 +12,8 @@
 namespace interlock::detail {
 namespace {
 
+// In DispatchContext::work_count. A round ends after the turn that reaches this.
+constexpr std::uint64_t kMaxRoundWorkCount = 8192;
 // The operations of one lockspace in a reduced turn.
 constexpr std::size_t kReducedTurnSize = 32;
 constexpr std::uint32_t kCleanupSliceSize = 256;
@@ -305,6 +307,9 @@ bool Dispatcher::run_operations() {
   if (context_.page.stop.is_stopped()) [[unlikely]] {
     return false;
   }
+  if (std::exchange(must_skip_round_, false)) [[unlikely]] {
+    return true;
+  }
   if (context_.now >= context_.deferral_deadline) [[unlikely]] {
     expire_deferred_operations();
   }
@@ -354,9 +359,13 @@ std::size_t Dispatcher::run_turn(Connection& connection, std::size_t max_count) 
 std::size_t Dispatcher::run_round() {
   const std::size_t share = round_sizer_.compute_share(context_.now, polled_connections_.size());
   std::size_t operation_count = 0;
-  for (Connection* const connection : polled_connections_) {
-    operation_count += connection->client.is_closed ? 0 : run_turn(*connection, share);
+  const std::uint64_t work_limit = context_.work_count + kMaxRoundWorkCount;
+  auto next = polled_connections_.begin();
+  for (; next != polled_connections_.end() && context_.work_count < work_limit; ++next) {
+    operation_count += (*next)->client.is_closed ? 0 : run_turn(**next, share);
   }
+  // The clients that have had no turn begin the next round.
+  std::rotate(polled_connections_.begin(), next, polled_connections_.end());
   return operation_count;
 }
 
@@ -369,6 +378,7 @@ std::size_t Dispatcher::run_round() {
   context_.engine.set_reduced_lockspaces(fair_share_.get_reduced_lockspaces());
   resume_time_ = kNever;
   const std::size_t share = round_sizer_.compute_share(context_.now, polled_connections_.size());
+  const std::uint64_t work_limit = context_.work_count + kMaxRoundWorkCount;
   std::array<std::uint16_t, kMaxLockspaceCount> reduced_counts{};
   std::size_t operation_count = 0;
   for (Connection* const connection : polled_connections_) {
@@ -379,7 +389,8 @@ std::size_t Dispatcher::run_round() {
     if (connection->is_paused) {
       resume_time_ = std::min(resume_time_, fair_share_.get_resume_time(client.lockspace));
     }
-    connection->has_missed_turn = connection->is_paused || reduced_count >= kReducedTurnSize;
+    connection->has_missed_turn = connection->is_paused || reduced_count >= kReducedTurnSize ||
+                                  context_.work_count >= work_limit;
     if (connection->has_missed_turn || client.is_closed) {
       continue;
     }

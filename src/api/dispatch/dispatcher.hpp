@@ -100,6 +100,7 @@ class Dispatcher final : private RequesterObserver {
   };
 
   void handle_lock_end(void* notice_context) override;
+  void record_atomic_change(std::size_t lock_count) override { context_.work_count += lock_count; }
   bool retain_both_modes(void* notice_context) override;
   std::optional<Mode> find_unconfirmed_mode(void* notice_context) override;
   bool is_adoption_unconfirmed(void* notice_context) override;
@@ -165,6 +166,7 @@ class Dispatcher final : private RequesterObserver {
   std::vector<Connection*> closed_connections_;
   std::vector<MergedClient> merged_clients_;
   std::size_t merged_operation_count_ = 0;  // In the current slice.
+  bool must_skip_round_ = false;            // One merged operation has done the work of a round.
   std::vector<Connection*> embedded_connections_;
   std::uint64_t record_revision_ = 0;
   LockspaceTable lockspaces_;  // As last applied.

@@ -37,8 +37,14 @@ bool Dispatcher::run_operations_before(MonotonicTime time) {
     is_finished = merged_operation_count_ < kMaxMergeSliceSize;
     if (is_finished) {
       --merged.remaining_count;
-      merged_operation_count_ +=
-          std::max<std::size_t>(run_client(*connections_[merged.client->id], 1), 1);
+      const std::size_t count = run_client(*connections_[merged.client->id], 1);
+      merged_operation_count_ += std::max<std::size_t>(count, 1);
+      // The peers' heartbeats wait behind the merged operations, and a series of such steps would
+      // get this node evicted. So the rest of the backlog competes with the peers as usual.
+      if (count >= kMaxMergeSliceSize) {
+        merged_clients_.clear();
+        must_skip_round_ = true;
+      }
     }
   }
   if (merged_operation_count_ != initial_count) {

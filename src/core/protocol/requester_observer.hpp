@@ -16,6 +16,8 @@ class RequesterObserver {
 
   // A lock of the application has been released, or its request has failed.
   virtual void handle_lock_end(void* /*notice_context*/) {}
+  // An operation has changed `lock_count` locks in one step, because the change is atomic.
+  virtual void record_atomic_change(std::size_t /*lock_count*/) {}
   // A conversion between CW and PR is being granted. If this returns true, the lock gets PW, and
   // the driver later chooses one of the two modes with Engine::restore_mode().
   virtual bool retain_both_modes(void* /*notice_context*/) { return false; }

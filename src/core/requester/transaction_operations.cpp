@@ -164,6 +164,7 @@ void TransactionOperations::continue_end(EndingTransaction ending) {
   };
   transactions_[ending.transaction].active_locks.visit_all(table_.get_locks(), add_lock);
   transactions_[ending.transaction].granted_locks.visit_all(table_.get_locks(), add_lock);
+  context_.observer->record_atomic_change(locks.size());
   completer_.get_publisher().publish_atomically([&] {
     for (const PoolIndex lock : locks) {
       completer_.release_lock(lock, ending.options, ending.acknowledgement);

@@ -90,6 +90,7 @@ Status TransactionPreparer::prepare_transaction(TransactionHandle handle,
     publisher_.set_provisional(id, true);
     preparation.converted_locks.push_back(id);
   }
+  context_.observer->record_atomic_change(preparation.locks.size());
   preparation.pending_conversion_count = preparation.converted_locks.size();
   if (preparation.pending_conversion_count == 0) {
     publish_locks(handle);

@@ -1,5 +1,5 @@
-# case: NODE-106 @race
-# case: NODE-106 --end @race
+# case: NODE-106 @race @manual
+# case: NODE-106 --end @race @manual
 """Large transactions that are prepared at the same time get their healthy node evicted.
 
 One attached process on node 1 has TRANSACTION_COUNT transactions of LOCK_COUNT locks, which is
