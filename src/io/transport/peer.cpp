@@ -196,7 +196,6 @@ void Peer::resume_session(MonotonicTime now, std::uint64_t peer_received_offset)
   connection_->open_channels(environment_.send_queue);
   has_ever_connected_ = true;
   retry_delay_ = kMinRetryDelay;
-  first_refusal_time_ = kNever;
   next_attempt_time_ = now;
   logged_error_.clear();
   handle_progress(now, *connection_);
@@ -283,14 +282,7 @@ void Peer::receive_server_hello(MonotonicTime now, Connection& attempt, const Se
   if (!hello.is_ok() || hello->sender != member_) {
     schedule_retry(now, hello.is_ok() ? "another node answered" : hello.get_status().get_message(),
                    false);
-    // Each refusal costs both processes a TLS handshake, and that of an ended incarnation lasts
-    // until its eviction. A member that is about to learn of its join is delayed by only a
-    // fraction.
-    first_refusal_time_ = std::min(first_refusal_time_, now);
-    const Duration refused_time = now - first_refusal_time_;
-    next_attempt_time_ =
-        std::max(next_attempt_time_, now + std::min(refused_time / kRefusedTimePerDelay,
-                                                    2 * environment_.config.timing.stall_timeout));
+    back_off_after_refusal(now);
     remove_attempt(attempt);
     return;
   }
@@ -299,6 +291,19 @@ void Peer::receive_server_hello(MonotonicTime now, Connection& attempt, const Se
   close_connections();
   connection_ = std::move(connection);
   resume_session(now, segment.received_offset);
+}
+
+// Each refusal costs both processes a TLS handshake, and that of an ended incarnation lasts until
+// its eviction. A member that is about to learn of its join is delayed by only a fraction, and one
+// that has had a connection not at all.
+void Peer::back_off_after_refusal(MonotonicTime now) {
+  if (has_ever_connected_) {
+    return;
+  }
+  first_refusal_time_ = std::min(first_refusal_time_, now);
+  const Duration delay = std::min((now - first_refusal_time_) / kRefusedTimePerDelay,
+                                  2 * environment_.config.timing.stall_timeout);
+  next_attempt_time_ = std::max(next_attempt_time_, now + delay);
 }
 
 void Peer::schedule_retry(MonotonicTime now, const std::string& error, bool is_refused) {

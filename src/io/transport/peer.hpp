@@ -79,6 +79,7 @@ class Peer final : public ConnectionOwner {
   void schedule_retry(MonotonicTime now, const std::string& error, bool is_refused);
   // Returns whether every address of the peer refuses. It may listen on only one of them.
   bool record_attempt_result(std::size_t address_index, bool is_refused);
+  void back_off_after_refusal(MonotonicTime now);
   void remove_attempt(const Connection& attempt);
   void close_connections();
 
@@ -106,7 +107,7 @@ class Peer final : public ConnectionOwner {
   const Connection* hello_attempt_ = nullptr;  // The attempt that has sent the last Hello.
   MonotonicTime next_attempt_time_;
   Duration retry_delay_ = kMinRetryDelay;
-  MonotonicTime first_refusal_time_ = kNever;  // Of a Hello, since the last connection.
+  MonotonicTime first_refusal_time_ = kNever;  // Of a Hello.
   std::string logged_error_;
 };
 
