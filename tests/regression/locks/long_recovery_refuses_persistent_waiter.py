@@ -45,8 +45,8 @@ def reproduce():
         time.sleep(9)
         failures = [failure for index in range(ROUND_COUNT)
                     for failure in list_failures(cluster, f"seat/{index}")]
-        return bool(failures), (f"{len(failures)} of {ROUND_COUNT * REQUEST_COUNT} requests failed: "
-                                f"{failures[:1]}")
+        return bool(failures), (f"{len(failures)} of {ROUND_COUNT * REQUEST_COUNT} requests "
+                                f"failed: {failures[:1]}")
 
 
 run_reproduction(reproduce)
