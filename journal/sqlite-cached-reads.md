@@ -14,4 +14,6 @@ extension still has its locks. SQL-100 to SQL-102 are this one defect.
 The first attempt named the schema in the pragma. SQLite refuses that during a schema load, which is nearly always a file's first lock.
 So the pragma sets 1 byte for the whole connection, and the shim of a local file ignores that size.
 
-SQLite omits `xFetch` for the cursor of a write, which the commit's check covers, and for page 1.
+SQLite omits `xFetch` for the cursor of a write, which the commit's check covers, and for page 1. That page has the header and the root of
+the schema table, so a trace callback interrupts a pragma or a query that names the table. No call that a program cannot replace was found for it: with a
+trace callback of its own and an open cursor, a program can still read an old `user_version` or list of tables.

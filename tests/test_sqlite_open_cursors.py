@@ -58,6 +58,19 @@ def test_cached_page_is_refused_after_node_restart(create_cluster, open_uri, tmp
                 query_value(reader, QUERY)
 
 
+@pytest.mark.parametrize("query", ["PRAGMA user_version", "SELECT count(*) FROM sqlite_schema"])
+def test_first_page_is_refused_after_node_restart(create_cluster, open_uri, query):
+    cluster = create_cluster(2, TOLERANT_TIMING).start()
+    writer, reader = (open_uri(get_uri(cluster, node_id, "tickets")) for node_id in (0, 1))
+    writer.executescript(f"{SCHEMA}; PRAGMA user_version = 1")
+    with contextlib.closing(open_cursor(reader)):
+        assert query_value(reader, query) == 1
+        restart_node(cluster)
+        writer.executescript("CREATE TABLE fare(price); PRAGMA user_version = 2")
+        with pytest.raises(sqlite3.OperationalError, match="interrupted"):
+            query_value(reader, query)
+
+
 def test_commit_without_changed_page_verifies_its_locks(create_cluster, open_uri):
     cluster = create_cluster(2, TOLERANT_TIMING).start()
     writer = open_uri(get_uri(cluster, 1, "tickets"))

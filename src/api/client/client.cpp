@@ -244,6 +244,12 @@ bool Client::has_node_timed_out() const {
   return now - silence_detection_time_.load() >= kConnectionCheckInterval;
 }
 
+bool Client::is_termination_pending() const {
+  return is_attached() && !is_forked_child() && header_.stop.is_stopped() &&
+         !page_.stop.is_stopped() && !posix::wait_for_hangup(socket_.get(), 0) &&
+         !page_.engine_liveness.has_owner_died() && !has_node_timed_out();
+}
+
 void Client::stop_locally(NodeState state) const {
   NodeState expected = NodeState::member;
   local_state_.compare_exchange_strong(expected, state);

@@ -189,6 +189,10 @@ class Client : public std::enable_shared_from_this<Client> {
   // NodePage::max_silence.
   void check_connection() const;
 
+  // Whether the node has stopped only this client, and its writes may still change the disk. The
+  // node closes the socket after them.
+  bool is_termination_pending() const;
+
   // Implements Node::leave() for an attached process.
   Status detach();
   // Makes the node end this client's locks, because the client has lost track of one.

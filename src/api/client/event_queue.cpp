@@ -177,7 +177,15 @@ std::size_t EventQueue::take_events(std::span<Event> events) {
     read_ring(ring_.get_size());
     pending_.fail_operations(buffer_);
     has_reported_stop_ = true;
+  }
+  if (has_reported_stop_ && !has_ended_disk_operations_ &&
+      !(pending_.has_writes() && client_->is_termination_pending())) [[unlikely]] {
+    pending_.fail_disk_operations(buffer_);
+    has_ended_disk_operations_ = true;
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, client_->get_socket(), nullptr);
+  }
+  if (has_reported_stop_ && !has_ended_disk_operations_) [[unlikely]] {
+    set_node_check_time(kNever);  // It becomes the next periodic check.
   }
   std::size_t count = 0;
   do {
@@ -260,7 +268,8 @@ void EventQueue::advance_node_check(const RequestLimit& limit) {
 }
 
 void EventQueue::set_node_check_time(MonotonicTime time) {
-  if (checks_connection_periodically_ && !has_reported_stop_) [[unlikely]] {
+  if ((checks_connection_periodically_ || has_reported_stop_) && epoll_.is_open() &&
+      !has_ended_disk_operations_) [[unlikely]] {
     const MonotonicTime now = posix::read_boot_clock();
     time = std::min(
         time, now - now.time_since_epoch() % kConnectionCheckInterval + kConnectionCheckInterval);

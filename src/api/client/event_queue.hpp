@@ -107,6 +107,7 @@ class EventQueue {
   std::atomic<bool> is_exported_ = false;
   bool checks_connection_periodically_ = false;  // The socket has been removed from epoll_.
   std::atomic<bool> has_reported_stop_ = false;
+  bool has_ended_disk_operations_ = false;  // After that.
   std::atomic<MonotonicTime> node_check_time_ = kNever;
   std::atomic<bool> has_new_check_time_ = false;      // A poll in progress must shorten its wait.
   std::optional<MonotonicTime> lease_wait_deadline_;  // Of an unanswered await_lease.

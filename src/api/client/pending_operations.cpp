@@ -220,30 +220,35 @@ MonotonicTime PendingOperations::expire_grants(EventBuffer& buffer) {
   return next_deadline;
 }
 
+void PendingOperations::push_final_events(EventType type, EventBuffer& buffer) {
+  operations_.visit_all([&](PoolIndex index) {
+    if (!operations_[index].is_answered &&
+        get_failure_event_type(operations_[index].type) == type) {
+      translate_event({.type = type,
+                       .status = StatusCode::fenced,
+                       .mode = operations_[index].request.mode,
+                       .context = decode_context(index)},
+                      buffer);
+    }
+  });
+}
+
+void PendingOperations::fail_disk_operations(EventBuffer& buffer) {
+  buffer.reserve_events(get_size());
+  push_final_events(EventType::disk_completed, buffer);
+}
+
 void PendingOperations::fail_operations(EventBuffer& buffer) {
   buffer.reserve_events(get_size() + 1);
-  const auto push_final_events = [&](EventType type) {
-    operations_.visit_all([&](PoolIndex index) {
-      if (!operations_[index].is_answered &&
-          get_failure_event_type(operations_[index].type) == type) {
-        translate_event({.type = type,
-                         .status = StatusCode::fenced,
-                         .mode = operations_[index].request.mode,
-                         .context = decode_context(index)},
-                        buffer);
-      }
-    });
-  };
-  push_final_events(EventType::failed);
-  push_final_events(EventType::released);
-  push_final_events(EventType::located);
-  push_final_events(EventType::page_read);
-  push_final_events(EventType::admitted);
+  push_final_events(EventType::failed, buffer);
+  push_final_events(EventType::released, buffer);
+  push_final_events(EventType::located, buffer);
+  push_final_events(EventType::page_read, buffer);
+  push_final_events(EventType::admitted, buffer);
   buffer.admit_all_transactions();
   buffer.push_event({.type = EventType::fenced,
                      .status = StatusCode::fenced,
                      .incarnation = client_.get_page().incarnation});
-  push_final_events(EventType::disk_completed);
 }
 
 }  // namespace interlock::detail

@@ -33,6 +33,7 @@ class PendingOperations {
   // The number of operations that await the engine.
   std::size_t get_size() const { return operations_.get_size() - answered_count_; }
   bool has_disk_operations() const { return !transfers_.empty(); }
+  bool has_writes() const { return write_count_ != 0; }
   PendingOperation& operator[](PoolIndex index) { return operations_[index]; }
 
   PoolIndex add_operation(const PendingOperation& operation);
@@ -51,14 +52,16 @@ class PendingOperations {
   // Ends the requests whose RequestLimit::get_abandon_time() has come, and returns the next such
   // time.
   MonotonicTime abandon_requests(EventBuffer& buffer);
-  // Ends every operation with `fenced`, and adds the event of that type.
+  // These two end every operation with `fenced`. The first also adds the event of that type.
   void fail_operations(EventBuffer& buffer);
+  void fail_disk_operations(EventBuffer& buffer);
   // Resolves the deferred grants of `buffer` whose deadline has come, and returns the next
   // deadline. Follows each EventBuffer::take_events().
   MonotonicTime expire_grants(EventBuffer& buffer);
 
  private:
   void free_if_finished(PoolIndex index);
+  void push_final_events(EventType type, EventBuffer& buffer);
   void deliver_page_read(Event& event);
   const LockRequestRecord& get_request(const Event& outcome) {
     return operations_[encode_context(outcome.context)].request;

@@ -5,6 +5,7 @@
 #include "client/lock_data.hpp"
 #include "client/lock_queries.hpp"
 #include "posix/cancellation_guard.hpp"
+#include "posix/descriptor_passing.hpp"
 #include "posix/standard_descriptors.hpp"
 #include "protocol/validation.hpp"
 #include "runtime/fault_injection.hpp"
@@ -50,6 +51,9 @@ Status run_disk_call(Client& client, const detail::DiskCall& call) {
   const Result<detail::DiskTransfer> transfer = detail::DiskTransfer::create(client, call);
   INTERLOCK_RETURN_IF_ERROR(transfer.get_status());
   if (Status status = session.run_call(transfer->get_operation()); !status.is_ok()) {
+    while (call.type == OperationType::write_disk && client.is_termination_pending()) {
+      posix::wait_for_events(client.get_socket(), POLLRDHUP, detail::kConnectionCheckInterval);
+    }
     return status.get_code() == StatusCode::invalid_argument ? make_owned_disk_error() : status;
   }
   transfer->finish_read();

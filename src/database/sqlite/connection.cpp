@@ -47,6 +47,27 @@ int check_foreign_commit(void* argument) noexcept try {
   return 1;
 }
 
+// A trace callback. Page 1 has the header and the root of the schema table.
+int check_header_read(unsigned /*type*/, void* argument, void* statement, void* /*text*/) noexcept {
+  auto* handle = static_cast<sqlite3*>(argument);
+  if (sqlite3_txn_state(handle, nullptr) == SQLITE_TXN_NONE ||
+      !may_read_only_header(static_cast<sqlite3_stmt*>(statement)) ||
+      count_executing_statements(handle) != 1 || count_running_statements(handle) == 1) [[likely]] {
+    return 0;
+  }
+  try {
+    Connection connection;
+    connection.set_handle(static_cast<void*>(&handle));
+    if (std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::try_verify_cache)) {
+      return 0;
+    }
+  } catch (const std::bad_alloc&) {
+    report_error(SQLITE_NOMEM, "main", "no memory to verify the locks");
+  }
+  sqlite3_interrupt(handle);
+  return 0;
+}
+
 }  // namespace
 
 void Connection::set_busy_handler(void* argument) {
@@ -86,6 +107,10 @@ void Connection::refuse_statements() const {
 
 void Connection::refuse_foreign_commits() const {
   sqlite3_commit_hook(get_handle(), check_foreign_commit, get_handle());
+}
+
+void Connection::verify_header_reads() const {
+  sqlite3_trace_v2(get_handle(), SQLITE_TRACE_STMT, check_header_read, get_handle());
 }
 
 void Connection::require_supported_files() const {

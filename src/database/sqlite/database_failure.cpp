@@ -68,6 +68,16 @@ int DatabaseFile::report_failure(int io_code) noexcept try {
   return SQLITE_IOERR_NOMEM;
 }
 
+bool DatabaseFile::try_verify_cache() noexcept try {
+  if (transaction_.is_open()) {
+    verify_cache();
+  }
+  return true;
+} catch (const std::exception&) {
+  handle_exception(SQLITE_IOERR_READ);
+  return false;
+}
+
 int DatabaseFile::check_local_access(bool is_change) noexcept {
   int io_code = SQLITE_IOERR_LOCK;
   try {

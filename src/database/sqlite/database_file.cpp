@@ -222,6 +222,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
       if (connection_.is_being_opened()) {
         install_vacuum_limit();
         connection_.refuse_foreign_commits();
+        connection_.verify_header_reads();
       }
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:

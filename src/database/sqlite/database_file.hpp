@@ -49,6 +49,8 @@ class DatabaseFile : public File {
   void lower_lock(int level) override;
   int control_file(int operation, void* argument) override;
   int handle_exception(int io_code) noexcept override;
+  // verify_cache() outside a call from SQLite's pager. Returns false after a failure.
+  bool try_verify_cache() noexcept;
   // Returns SQLITE_OK if a local file of the connection may be locked or written now. `is_change`
   // says that the write could not be rolled back together with this file after a crash.
   int check_local_access(bool is_change) noexcept;

@@ -124,6 +124,13 @@ bool is_executing(sqlite3* connection, const char* keyword) {
          }) != 0;
 }
 
+bool may_read_only_header(sqlite3_stmt* statement) {
+  const char* const sql = sqlite3_sql(statement);
+  return matches_pattern(sql, "%pragma%") ||
+         (matches_pattern(sql, "%sqlite%") &&
+          (matches_pattern(sql, "%sqlite_schema%") || matches_pattern(sql, "%sqlite_master%")));
+}
+
 // These statements enable autocommit mode before they commit.
 bool is_in_commit_statement(sqlite3* connection) {
   return sqlite3_get_autocommit(connection) != 0 &&

@@ -1,4 +1,4 @@
-# case: API-102 @race
+# case: API-102
 """A pause of the node cancels the requests of request_ordered_locks(), although none has failed.
 
 An attached process makes one call with 1,000 free names while its node is paused for 0.6 s, which

@@ -1,4 +1,4 @@
-# case: OPS-101 @race
+# case: OPS-101
 """`quiesce` never succeeds on a node with an open, idle SQLite connection.
 
 The connection has no transaction, but keeps NL locks. Expected: `quiesce` exits with 0, so that

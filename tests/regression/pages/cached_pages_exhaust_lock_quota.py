@@ -1,4 +1,4 @@
-# case: PAGE-7 @race
+# case: PAGE-7
 """Pages that are on the disk use up max_lock_count of a lockspace, and nothing frees those locks.
 
 A client holds one lock at a time. It attaches each of PAGE_COUNT pages with ONDISK, and releases

@@ -1,4 +1,4 @@
-# case: PAGE-7 @race
+# case: PAGE-7
 """Cached pages fill a lockspace's lock quota, and no request succeeds again on that node.
 
 Trigger: the lockspace `sales` has `--max-lock-count 200`. One session locks 200 names in turn. It

@@ -1,4 +1,4 @@
-# case: PAGE-10 @race
+# case: PAGE-10
 """A release with release_data fails with `retryable`, but has ended the lock.
 
 ReleaseOptions::release_data says "If the call fails, the lock is still held", and pages.md tells a

@@ -1,4 +1,4 @@
-# case: PAGE-9 @race
+# case: PAGE-9
 """After PAGE.SET, TXN.ROLLBACK does not undo the raise of LOCK.ATLEAST.
 
 A transaction holds a page in PR, sets a savepoint, raises the lock to EX with LOCK.ATLEAST, and

@@ -1,4 +1,4 @@
-# case: PAGE-8 @race
+# case: PAGE-8
 """A quiesced node refuses the lock that the write of its unwritten page needs, so quiesce fails.
 
 A client of node 0 has a cached EX lock outside any transaction when `quiesce 0` starts. It then

@@ -1,4 +1,4 @@
-# case: SQL-104 @race
+# case: SQL-104
 """During an outage of the disk service, a statement outlasts its busy_timeout many times over.
 
 The service is killed, and an idle connection with a busy_timeout of 1 s runs a SELECT. It must fail

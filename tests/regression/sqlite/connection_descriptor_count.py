@@ -1,4 +1,4 @@
-# case: SQL-107 @race
+# case: SQL-107
 """A connection takes more file descriptors than docs/guide/sqlite.md says.
 
 The script opens 20 connections, and compares the descriptors of each with the guide's number.

@@ -1,4 +1,4 @@
-# case: SQL-106 @race
+# case: SQL-106
 """A deadlock of two SQLite connections over two shared databases is never detected.
 
 Each connection reads one database and updates the other, and both commit. One of the two COMMITs

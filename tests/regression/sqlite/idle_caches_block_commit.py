@@ -1,4 +1,4 @@
-# case: SQL-103 @race
+# case: SQL-103
 """The caches of idle connections fill max_lock_count, and a commit blocks its database for 30 s.
 
 Node 1 has a limit of 5,000 locks. Five pooled connections have each scanned 800 pages, and are
