@@ -47,22 +47,33 @@ int check_foreign_commit(void* argument) noexcept try {
   return 1;
 }
 
-// A trace callback. Page 1 has the header and the root of the schema table.
-int check_header_read(unsigned /*type*/, void* argument, void* statement, void* /*text*/) noexcept {
-  auto* handle = static_cast<sqlite3*>(argument);
-  if (sqlite3_txn_state(handle, nullptr) == SQLITE_TXN_NONE ||
-      !may_read_only_header(static_cast<sqlite3_stmt*>(statement)) ||
-      count_executing_statements(handle) != 1 || count_running_statements(handle) == 1) [[likely]] {
-    return 0;
+// Each statement runs it, so a connection without attached databases lists none.
+bool are_caches_protected(const Connection& connection) {
+  if (sqlite3_db_name(connection.get_handle(), 2) != nullptr) {
+    return std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::is_cache_protected);
   }
+  sqlite3_file* handle = nullptr;
+  sqlite3_file_control(connection.get_handle(), nullptr, SQLITE_FCNTL_FILE_POINTER, &handle);
+  const File* const file = handle != nullptr ? find_file(handle) : nullptr;
+  return file == nullptr || static_cast<const DatabaseFile*>(file)->is_cache_protected();
+}
+
+// A trace callback. Beside an open cursor, a statement that needs only page 1 and the parsed schema
+// makes no call to the VFS.
+int check_statement_start(unsigned /*type*/, void* argument, void* statement,
+                          void* /*text*/) noexcept {
+  auto* handle = static_cast<sqlite3*>(argument);
   try {
     Connection connection;
     connection.set_handle(static_cast<void*>(&handle));
-    if (std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::try_verify_cache)) {
+    if (are_caches_protected(connection) ||
+        is_transaction_control(static_cast<sqlite3_stmt*>(statement)) ||
+        count_executing_statements(handle) != 1 || count_running_statements(handle) == 1 ||
+        std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::try_verify_cache)) {
       return 0;
     }
-  } catch (const std::bad_alloc&) {
-    report_error(SQLITE_NOMEM, "main", "no memory to verify the locks");
+  } catch (const std::exception& error) {
+    report_error(SQLITE_INTERRUPT, "main", error.what());
   }
   sqlite3_interrupt(handle);
   return 0;
@@ -87,8 +98,7 @@ bool Connection::invoke_busy_handler() const {
   return busy_handler_ != nullptr && busy_handler_(busy_context_) != 0;
 }
 
-// A file's first lock usually serves a schema load. SQLite then accepts no schema name, and asks no
-// authorizer.
+// SQLite accepts no schema name during a schema load. Without one, later attachments inherit it.
 void Connection::enable_fetch_calls() const {
   const std::string sql = fmt::format("PRAGMA mmap_size={}", kFetchOnlyMappingLimit);
   sqlite3_stmt* statement = nullptr;
@@ -109,8 +119,8 @@ void Connection::refuse_foreign_commits() const {
   sqlite3_commit_hook(get_handle(), check_foreign_commit, get_handle());
 }
 
-void Connection::verify_header_reads() const {
-  sqlite3_trace_v2(get_handle(), SQLITE_TRACE_STMT, check_header_read, get_handle());
+void Connection::verify_statement_starts() const {
+  sqlite3_trace_v2(get_handle(), SQLITE_TRACE_STMT, check_statement_start, get_handle());
 }
 
 void Connection::require_supported_files() const {

@@ -150,6 +150,11 @@ void DatabaseFile::verify_cache() {
   }
 }
 
+bool DatabaseFile::is_cache_protected() const {
+  return !transaction_.is_open() ||
+         (!transaction_.abort_cause && attachment_->node.is_lease_valid());
+}
+
 void DatabaseFile::require_fetch_calls() {
   if (!has_fetch_calls_) [[unlikely]] {
     connection_.enable_fetch_calls();
@@ -222,7 +227,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
       if (connection_.is_being_opened()) {
         install_vacuum_limit();
         connection_.refuse_foreign_commits();
-        connection_.verify_header_reads();
+        connection_.verify_statement_starts();
       }
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:

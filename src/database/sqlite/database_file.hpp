@@ -49,6 +49,8 @@ class DatabaseFile : public File {
   void lower_lock(int level) override;
   int control_file(int operation, void* argument) override;
   int handle_exception(int io_code) noexcept override;
+  // Whether the file has no transaction, or one with its locks and a valid lease. Never waits.
+  bool is_cache_protected() const;
   // verify_cache() outside a call from SQLite's pager. Returns false after a failure.
   bool try_verify_cache() noexcept;
   // Returns SQLITE_OK if a local file of the connection may be locked or written now. `is_change`

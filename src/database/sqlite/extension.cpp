@@ -200,6 +200,21 @@ sqlite3_vfs make_vfs(const char* name, sqlite3_vfs* local_vfs) {
   return vfs;
 }
 
+// SQLite calls it at the end of each sqlite3_open(), before a program can have set an authorizer.
+int set_up_connection(sqlite3* handle, char** /*message*/,
+                      const sqlite3_api_routines* /*routines*/) noexcept try {
+  sqlite3_vfs* vfs = nullptr;
+  sqlite3_file_control(handle, nullptr, SQLITE_FCNTL_VFS_POINTER, &vfs);
+  if (vfs != nullptr && vfs->xOpen == open_file) {
+    Connection connection;
+    connection.set_handle(static_cast<void*>(&handle));
+    connection.enable_fetch_calls();
+  }
+  return SQLITE_OK;
+} catch (const std::exception&) {
+  return SQLITE_NOMEM;
+}
+
 // "The same VFS can be registered multiple times without injury", as sqlite3.h says.
 int register_vfs_objects() {
   static sqlite3_vfs shared_vfs = make_vfs(kSharedVfsName, sqlite3_vfs_find(nullptr));
@@ -220,7 +235,11 @@ extern "C" INTERLOCK_API int sqlite3_interlocksqlite_init(sqlite3* /*connection*
         sqlite3_mprintf("vfs=interlock needs SQLite 3.39 or later, not %s", sqlite3_libversion());
     return SQLITE_ERROR;
   }
-  const int code = interlock::sqlite::register_vfs_objects();
+  int code = interlock::sqlite::register_vfs_objects();
+  if (code == SQLITE_OK) {
+    code =
+        sqlite3_auto_extension(reinterpret_cast<void (*)()>(interlock::sqlite::set_up_connection));
+  }
   // The VFS outlives the connection that loaded it.
   return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
 }

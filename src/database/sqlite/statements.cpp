@@ -1,6 +1,7 @@
 #include "sqlite/statements.hpp"
 
 #include <algorithm>
+#include <array>
 #include <string_view>
 
 namespace interlock::sqlite {
@@ -124,11 +125,10 @@ bool is_executing(sqlite3* connection, const char* keyword) {
          }) != 0;
 }
 
-bool may_read_only_header(sqlite3_stmt* statement) {
-  const char* const sql = sqlite3_sql(statement);
-  return matches_pattern(sql, "%pragma%") ||
-         (matches_pattern(sql, "%sqlite%") &&
-          (matches_pattern(sql, "%sqlite_schema%") || matches_pattern(sql, "%sqlite_master%")));
+bool is_transaction_control(sqlite3_stmt* statement) {
+  return std::ranges::any_of(
+      std::array{"begin", "commit", "end", "rollback", "savepoint", "release"},
+      [=](const char* keyword) { return starts_with_keyword(statement, keyword); });
 }
 
 // These statements enable autocommit mode before they commit.

@@ -29,8 +29,8 @@ std::size_t count_executing_statements(sqlite3* connection);
 
 // Whether an executing statement starts with `keyword`, in any letter case.
 bool is_executing(sqlite3* connection, const char* keyword);
-// Whether `statement` is a pragma or names the schema table.
-bool may_read_only_header(sqlite3_stmt* statement);
+// Whether `statement` begins or ends a transaction or a savepoint.
+bool is_transaction_control(sqlite3_stmt* statement);
 // Whether COMMIT or the outermost RELEASE is committing.
 bool is_in_commit_statement(sqlite3* connection);
 // Whether `PRAGMA integrity_check` or `quick_check` may be executing.
