@@ -188,9 +188,9 @@ class ClientSession {
 
   // After an ASYNC conversion between CW and PR without KEEP, the lock keeps both modes until the
   // client has read the grant's push, or has sent another request for that name.
-  bool has_unconfirmed_exchanges() const {
-    return !unsent_exchanges_.empty() || has_sent_exchanges();
-  }
+  bool has_unconfirmed_exchanges() const { return has_unsent_exchanges() || has_sent_exchanges(); }
+  bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
+  bool has_unsent_exchanges() const { return !unsent_exchanges_.empty(); }
   bool has_sent_exchanges() const { return !sent_exchanges_.empty(); }
   // The socket has accepted the grant of each unconfirmed exchange.
   void mark_exchanges_sent() { sent_exchanges_.merge(unsent_exchanges_); }
@@ -229,7 +229,6 @@ class ClientSession {
   void reset_transaction();
   bool has_runnable_lock_task() const;
   void run_owner_slice();
-  bool has_disk_operation() const { return reply_ && !reply_->bytes.empty(); }
   // Removes `record`, and releases its lock unless the end of the transaction will.
   void begin_release(ClientLock& record, bool is_ended_with_transaction, PendingReply& reply);
   void run_release_slice();

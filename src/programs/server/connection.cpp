@@ -180,8 +180,18 @@ bool Connection::should_write() {
                                (socket_.has_peeked_input() && !session_.has_pending_reply()));
 }
 
+// The client may have sent a write under the old mode before it read the grant. A write that names
+// its lock is refused instead, so it need not be awaited behind a queued request.
 void Connection::confirm_read_exchanges() {
-  if (session_.has_sent_exchanges() && socket_.is_output_read()) {
+  if (!session_.has_sent_exchanges()) [[likely]] {
+    return;
+  }
+  has_read_exchanges_ = has_read_exchanges_ || socket_.is_output_read();
+  if (!has_read_exchanges_ || session_.has_disk_operation()) {
+    return;
+  }
+  if ((session_.is_waiting_in_queue() && !session_.allows_unguarded_writes()) ||
+      (input_.is_empty() && !session_.get_block().is_executing() && !socket_.has_new_input())) {
     session_.confirm_sent_exchanges();
   }
 }
@@ -196,12 +206,14 @@ void Connection::write_output() {
 // grant of an exchange until the client has read that, which it must do first in any case.
 void Connection::write_exchange_output() {
   confirm_read_exchanges();
-  if (session_.has_sent_exchanges() && !session_.has_input_ended() &&
+  if (session_.has_sent_exchanges() && !has_read_exchanges_ && !session_.has_input_ended() &&
       !socket_.has_peer_shut_down()) {
     return;
   }
   write_output();
-  if (session_.get_writer().get_output().is_empty() && !session_.get_block().is_executing()) {
+  if (session_.get_writer().get_output().is_empty() && !session_.get_block().is_executing() &&
+      session_.has_unsent_exchanges()) {
+    has_read_exchanges_ = false;
     session_.mark_exchanges_sent();
   }
 }

@@ -91,6 +91,7 @@ class Connection {
   ClientSocket socket_;
   ClientSession session_;
   ByteQueue input_;
+  bool has_read_exchanges_ = false;  // The client has read the grants of the sent exchanges.
   InputCursor prefetch_cursor_;
   std::size_t max_command_count_ = 0;  // Of the current time slice.
   Pause pause_ = Pause::input_needed;
