@@ -4,16 +4,17 @@ A model-run tester found it. A page's recovery and an orphan on that page waited
 
 **Cause.** An orphan that a failed keeper had kept could not end before the recovery, and refused the handler's adoption.
 
-**Fix.** The handler's lock is granted beside a prepared lock that awaits its recovery, and beside any orphan if a probe of the page's guard fails. The keeper sends a digest of the guards, since a master cannot tell them from the keeper's own persistent locks.
+**Fix.** The handler's lock is granted beside a prepared lock that awaits its recovery, and beside any orphan on a name that is known to be a page: it has a guard, or the node has called `confirm_page_written` for it during the recovery. The keeper sends a digest of the guards, since a master cannot tell them from the keeper's own persistent locks.
 
 | Rejected option | Reason |
 |---|---|
 | Pass every kept orphan | It undoes REC-9 for names without a page. |
+| Take any failed probe as a page, and pass every kept prepared lock | It was the first fix. A frozen guard name fails each probe, so after two failures a model-run tester got EX beside 29 of 60 orphans without a page. |
 | Let the orphan end before the recovery | The coordinator may need the page, or be the failed node. |
 | A retry cause that permits skipping a written page | An attached library of 0.5.0 cannot name it. |
 
-A written page under a kept orphan that is not prepared still gets `retryable`. The handler can adopt that orphan in its transaction, unless it has none.
+On a written page, or one whose guard name is frozen, a handler that does not make that call is still refused, as in 0.5.0.
 
-**Cost.** Needs protocol version 9. Such an adoption takes a probe and a second claim. After a cold start every probe fails, so a handler's PW or EX passes the orphans on any name.
+**Cost.** Needs protocol version 9. Such an adoption takes up to two probes and a second claim.
 
 **Tests.** `OrphanOnPageTest`, `PersistentIdentityTest.HandlerPassesNoLockOfKeeperThatLogLacks`, `tests/regression/pages/orphan_blocks_page_recovery.py`.

@@ -159,16 +159,14 @@ class ClaimSelector {
     return can_pass_orphans() && can_write_value(request_.mode) && range_.is_whole();
   }
   // Whether `lock` is prepared, and nobody can adopt or end it before the handler has completed.
-  // The handler needs one that a failed keeper only kept for nothing but a page.
   bool is_prepared_behind_handler(PoolIndex lock) const {
     return can_pass_orphans() && custody_.is_prepared(lock) &&
-           (find_recovery(lock) != MemberId::none ||
-            (may_repair_page() && find_keeper_recovery(lock) != MemberId::none));
+           find_recovery(lock) != MemberId::none;
   }
-  // Whether `lock` is an orphan that the adoption passes if its name is an unwritten page.
+  // Whether `lock` is an orphan that the adoption passes if its name is that of a page.
   bool may_block_page_repair(PoolIndex lock) const {
     const StoredLockState state = store_.get_lock(lock).state;
-    return may_repair_page() && request_.page_probe.value != PageProbeResult::on_disk &&
+    return may_repair_page() && request_.page_probe.value != PageProbeResult::no_evidence &&
            !custody_.is_held(state) &&
            (!custody_.is_held_by_departure(state) || is_recovering(state.holder));
   }
@@ -177,7 +175,7 @@ class ClaimSelector {
   KeeperOutcome pass_orphans(const std::vector<PoolIndex>& conflicting_locks) {
     GuardDigest digest;
     bool has_passed_lock = false;
-    bool needs_unwritten_page = false;
+    bool needs_page = false;
     for (const PoolIndex lock : conflicting_locks) {
       if (custody_.has_flag(lock, kHasGuard)) {
         digest.add_guard(tables_.guards.find_guard(lock).lock);
@@ -192,11 +190,11 @@ class ClaimSelector {
         if (!may_block_page_repair(lock)) {
           return KeeperOutcome::ok;
         }
-        needs_unwritten_page = true;
+        needs_page = true;
       }
       has_passed_lock = true;
     }
-    if (needs_unwritten_page && request_.page_probe.value == PageProbeResult::unknown) {
+    if (needs_page && request_.page_probe.value == PageProbeResult::unknown) {
       return KeeperOutcome::needs_page_probe;
     }
     guard_digest_ = has_passed_lock ? digest.get_value() : 0;

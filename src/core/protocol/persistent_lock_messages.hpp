@@ -54,8 +54,8 @@ struct LockChangeRequest {
 // What a recovery handler's node knows of the page with the name of its adoption.
 enum class PageProbeResult : std::uint8_t {
   unknown,
-  unwritten,  // A member or an unrecovered node may have a version that the disk lacks.
-  on_disk,    // Also a name without a page.
+  page,  // It has a guard, or the application has used the name as that of a page.
+  no_evidence,
 };
 
 // Asks the keeper to select a persistent lock for the sender's `lock`, and to reserve it.

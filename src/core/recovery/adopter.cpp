@@ -48,6 +48,9 @@ bool Adopter::has_adopted_write_lock(LockspaceId lockspace) {
 }
 
 void Adopter::record_recovery_start(MemberId departed) {
+  if (running_recoveries_.empty()) {
+    page_names_.clear();
+  }
   for (auto& [lockspace, handler] : handlers_) {
     if (running_recoveries_.empty()) {
       handler.adopted_locks.clear();
@@ -108,6 +111,23 @@ void Adopter::send_claim(LockId id, PageProbeResult page_probe) {
       std::move(request), [this, id](const KeeperReply& reply) { handle_reply(id, reply); });
 }
 
+// Only evidence of a page lets an adoption pass an orphan. A probe in PR fails on a guard, but also
+// on any frozen name, and one in CR only on the latter. No name is unfrozen while a handler's
+// adoption is pending. Probes in these modes do not fail each other.
+void Adopter::classify_page(LockId id, const std::string& name) {
+  if (page_names_.contains(name)) {
+    return send_claim(id, PageProbeResult::page);
+  }
+  probe_page_(name, Mode::PR, [this, id, name](bool has_no_guard) {
+    if (has_no_guard) {
+      return send_claim(id, PageProbeResult::no_evidence);
+    }
+    probe_page_(name, Mode::CR, [this, id](bool is_unfrozen) {
+      send_claim(id, is_unfrozen ? PageProbeResult::page : PageProbeResult::no_evidence);
+    });
+  });
+}
+
 void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
   const PoolIndex lock = find_pending_lock(id);
   if (lock == 0) {
@@ -118,9 +138,7 @@ void Adopter::handle_reply(LockId id, const KeeperReply& reply) {
              reply.outcome == KeeperOutcome::keeper_changed) {
     tasks_.schedule_retry([this, id] { send_claim(id); });
   } else if (reply.outcome == KeeperOutcome::needs_page_probe) {
-    probe_page_(table_[lock].name.get_view(), [this, id](bool is_on_disk) {
-      send_claim(id, is_on_disk ? PageProbeResult::on_disk : PageProbeResult::unwritten);
-    });
+    classify_page(id, std::string(table_[lock].name.get_view()));
   } else if (reply.outcome != KeeperOutcome::ok) {
     requester_.get_completer().fail_request(lock, get_status_code(reply.outcome));
   } else {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "recovery/deferred_tasks.hpp"
 
@@ -11,8 +12,8 @@ namespace interlock {
 // RequestCompleter then commits it in the log, and delivers the grant.
 class Adopter {
  public:
-  // Calls its second argument later, with whether the disk has the latest version of that page.
-  using PageProber = std::function<void(std::string_view, std::function<void(bool)>)>;
+  // Starts a try-lock in that mode on the guard name of that page, and later reports its grant.
+  using PageProber = std::function<void(std::string_view, Mode, std::function<void(bool)>)>;
 
   Adopter(NodeContext& context, Requester& requester, DeferredTasks& tasks, PageProber probe_page)
       : context_(context),
@@ -34,6 +35,12 @@ class Adopter {
   // It has completed its part of that recovery, so its adoptions no longer concern `departed`.
   void record_completion(MemberId departed, LockspaceId lockspace) {
     handlers_[lockspace].completed_recoveries.push_back(departed);
+  }
+  // The application has used `name` as that of a page.
+  void record_page(std::string_view name) {
+    if (!running_recoveries_.empty()) {
+      page_names_.emplace(name);
+    }
   }
   // Whether that handler still holds or awaits a write lock that it has adopted since this node
   // last had no running recovery.
@@ -64,6 +71,7 @@ class Adopter {
   }
   bool is_blocked_by_local_lock(PoolIndex lock);
   void send_claim(LockId id, PageProbeResult page_probe = PageProbeResult::unknown);
+  void classify_page(LockId id, const std::string& name);
   void handle_reply(LockId id, const KeeperReply& reply);
   void send_acquire(PoolIndex lock, bool has_claim);
 
@@ -75,6 +83,7 @@ class Adopter {
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   std::vector<MemberId> running_recoveries_;
   std::map<LockspaceId, HandlerState> handlers_;
+  std::set<std::string, std::less<>> page_names_;  // Since this node last had no running recovery.
   bool is_record_full_ = false;
   std::uint64_t handler_request_count_ = 0;
   std::deque<LockId> handler_requests_;  // The latest ones, from the oldest that may be pending.

@@ -282,11 +282,30 @@ INSTANTIATE_TEST_SUITE_P(, OrphanOnPageTest,
                                           testing::Values(Mode::PR, Mode::EX),
                                           testing::Values("", "id")));
 
-TEST_F(PersistentIdentityTest, HandlerTakesWrittenPageBesidePreparedLockOfFailedKeeper) {
+TEST_F(PersistentIdentityTest, HandlerTakesWrittenPageBesideOrphanOnceItHasConfirmedIt) {
   attach_page(0, row_.name, /*is_on_disk=*/true);
   create_orphan(3, {row_.name, Mode::PR}, "id");
   crash_node(0);
+  EXPECT_EQ(adopt_lock(1, {}, row_), StatusCode::retryable);
+  const auto confirm = [&](Engine& engine) { return engine.confirm_page_written(row_.name, 1); };
+  ASSERT_TRUE(cluster_.call_engine(1, confirm).is_ok());
   EXPECT_EQ(adopt_lock(1, {}, row_), StatusCode::ok);
+}
+
+// Two failures freeze some of the guard names.
+TEST_F(PersistentIdentityTest, FrozenGuardNameIsNoEvidenceOfPage) {
+  std::vector<NamedMode> locks;
+  for (int index = 0; index < 40; ++index) {
+    locks.push_back({fmt::format("@3/row/{}", index)});
+    create_orphan(3, locks.back(), locks.back().name);
+  }
+  acquire_lock(1, {}, {"first"});
+  acquire_lock(2, {}, {"second"});
+  cluster_.crash_node(1, /*refuses_connections=*/true);
+  crash_node(2);
+  for (const NamedMode& lock : locks) {
+    EXPECT_EQ(adopt_lock(0, {}, lock), StatusCode::conflict) << lock.name;
+  }
 }
 
 TEST_F(PersistentIdentityTest, HandlerTakesPageThatFailedNodeHasPreparedInReadMode) {
