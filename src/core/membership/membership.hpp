@@ -172,7 +172,7 @@ class MembershipAgent {
   NodeMask get_silent_nodes(MonotonicTime now, Duration duration) const;
   // Whether a demoted member still answers much later than the others.
   bool has_slow_demoted_member() const {
-    return (responses_.get_slow_nodes() & view_.demoted_nodes) != 0;
+    return (responses_.get_currently_slow_nodes() & view_.demoted_nodes) != 0;
   }
   // The automatic demotions of any member that this incarnation has seen.
   std::uint64_t get_demotion_count() const { return demotion_count_; }
