@@ -1,5 +1,5 @@
-# case: PAGE-1
-# case: PAGE-1 --persistent
+# case: PAGE-15
+# case: PAGE-15 --persistent
 """A recovery handler gets EX beside a prepared EX lock, in a program that uses no pages.
 
 A session of node 0, the keeper, prepares EX on NAME_COUNT names and disconnects. Nodes 2 and 3,

@@ -1,4 +1,4 @@
-# case: PREP-11 @race
+# case: PREP-23 @race
 """An end by ID reports an unknown ID, and a prepare that its node had not read takes effect later.
 
 Node 1 is paused for 70 ms. Its client sends TXN.PREPARE and closes its connection. As the manual

@@ -1,0 +1,11 @@
+# PAGE-15: a handler got EX beside an orphan on a name without a page
+
+A model-run tester found it in the first fix of [PAGE-1](page-1-orphan-blocks-page-recovery.md). No release has it. After two nodes had failed together, 29 of 60 such adoptions were granted.
+
+**Cause.** Any failed probe counted as an unwritten page, and a frozen guard name fails every probe. A prepared lock that a failed keeper had kept was passed with no probe at all.
+
+**Fix.** A second probe, in CR, tells a guard from a frozen name. Only a guard, or a call of `confirm_page_written` on the handler's node during the recovery, lets an adoption pass an orphan.
+
+**Cost.** Without that call, an orphan still refuses the handler on a written page, and on one whose guard name is frozen.
+
+**Tests.** `PersistentIdentityTest.FrozenGuardNameIsNoEvidenceOfPage`, `tests/regression/pages/handler_passes_orphan_without_page.py`.
