@@ -50,7 +50,8 @@ void start_request(Client& client, LockState& state, LockRequestRecord& request,
   if (request.lowers_mode()) {
     state.is_rolled_back = request.kind == RequestKind::rollback;
   }
-  if (!request.raises_mode()) {
+  // A request for persistence can fail, and a rollback must not keep it then.
+  if (!request.raises_mode() && !request.adds_persistence) {
     state.set_mode(request.mode, client.get_header().next_ticket);
   }
 }
