@@ -261,6 +261,13 @@ int run_unquiesce(const RecordChangeOptions& options, admin::ClusterClient& clie
   if (!record.is_ok()) {
     return report_status(record.get_status());
   }
+  if (record->find_member(node) == nullptr) {
+    return report_status(
+        {StatusCode::conflict,
+         fmt::format("node {} is not a member; if its process still runs, it stays "
+                     "quiesced, so repeat the command once it has rejoined",
+                     node)});
+  }
   // The node comes first, since it would otherwise retire again.
   Status status;
   if (can_quiesce(record->find_member(node))) {

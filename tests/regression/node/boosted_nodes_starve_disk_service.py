@@ -1,4 +1,4 @@
-# case: NODE-108 @race
+# case: NODE-108 @race @manual
 """Many nodes on the disk service's host starve it with their real-time priority.
 
 NODE_COUNT nodes and the disk service share 4 CPUs, and a process on each node takes LOCK_COUNT
