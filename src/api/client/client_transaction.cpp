@@ -205,9 +205,12 @@ Status ClientTransaction::submit_prepare(ClientSession& session, Operation opera
   INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
   announce(session);
   transfer_fast_locks(session);
-  may_be_prepared_ = true;
-  if (savepoints_) {
-    savepoints_->record_prepare();
+  // A second prepare is refused, and leaves the savepoints since the first.
+  if (const bool is_repeated = may_be_prepared_.exchange(true); savepoints_) {
+    const Result<bool> is_prepared = is_repeated ? query_prepared_state() : Result(false);
+    if (!is_prepared.is_ok() || !*is_prepared) {
+      savepoints_->record_prepare();
+    }
   }
   operation.type = OperationType::prepare_transaction;
   operation.size = std::bit_cast<std::uint64_t>(get_client().convert_to_node_time(call_time));

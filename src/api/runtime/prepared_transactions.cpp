@@ -20,7 +20,8 @@ Result<Transaction> begin_adoption(Node& node, TransactionId id,
 }
 
 Result<bool> query_prepared_state(Transaction& transaction) {
-  return detail::HandleAccess::get_state(transaction).query_prepared_state();
+  const detail::ClientTransaction& state = detail::HandleAccess::get_state(transaction);
+  return state.may_be_prepared() ? state.query_prepared_state() : Result(false);
 }
 
 Status bind_global_id(Transaction& transaction, std::string_view global_id) {

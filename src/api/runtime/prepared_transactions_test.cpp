@@ -217,6 +217,13 @@ TEST_P(PreparedTransactionTest, SurvivesStopOfAllNodes) {
             held.get_id());
 }
 
+TEST_P(PreparedTransactionTest, SecondPrepareLeavesSavepointsSinceFirst) {
+  Transaction transaction = prepare_transaction("xa");
+  const Savepoint savepoint = get_value(transaction.create_savepoint());
+  EXPECT_CODE(transaction.prepare("again"), invalid_argument);
+  EXPECT_OK(transaction.roll_back_to(savepoint));
+}
+
 INSTANTIATE_TEST_SUITE_P(, PreparedTransactionTest, testing::Bool());
 
 class PreparedQuotaTest : public ClusterFixture {

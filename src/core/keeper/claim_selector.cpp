@@ -33,8 +33,11 @@ class ClaimSelector {
     }
     custody_.add_claim(stored.id, {{sender_, request_.lock}, request_.handle, predecessor});
     store_.move_to_back(selected_lock_);
-    return {.claim = ClaimedLock{stored.id, get_transaction(selected_lock_),
-                                 tables_.guards.find_guard(selected_lock_)},
+    return {.claim = ClaimedLock{stored.id,
+                                 get_transaction(selected_lock_),
+                                 tables_.guards.find_guard(selected_lock_),
+                                 {tables_.context.view.protocol_version >= 9 &&
+                                  custody_.is_prepared(selected_lock_)}},
             .guard_digest = {guard_digest_}};
   }
 

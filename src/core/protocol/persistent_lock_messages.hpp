@@ -93,6 +93,7 @@ struct ClaimedLock {
   StoredId id;
   TransactionId transaction;
   LockReference guard;  // Empty if it has none.
+  AddedField<9, bool> is_prepared;
 };
 
 enum class KeeperOutcome : std::uint8_t {

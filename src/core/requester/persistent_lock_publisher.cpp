@@ -38,7 +38,7 @@ std::uint64_t PersistentLockPublisher::publish_grant(PoolIndex lock, ReplyHandle
   if (const ClaimedLock* const claim = find_claim(lock)) {
     const Mode mode = table_.get_request(lock).request.mode;
     publications_.set_publication(lock, {claim->id, mode, PublicationRole::holder});
-    adopted_locks_[lock] = {claim->transaction};
+    adopted_locks_[lock] = {claim->transaction, claim->is_prepared.value};
     request.changes.push_back(
         {LockChangeType::adopt, claim->id, mode, {}, table_.get_lock_id(lock)});
     claims_.erase(lock);
@@ -68,6 +68,12 @@ void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
   link_.send_request(std::move(request), std::move(handle_reply));
 }
 
+bool PersistentLockPublisher::is_prepared(PoolIndex lock) const {
+  const auto adopted = adopted_locks_.find(lock);
+  return table_.is_prepared(lock) ||
+         (adopted != adopted_locks_.end() && adopted->second.is_prepared);
+}
+
 // After NL, an up-conversion begins another persistent lock.
 [[gnu::noinline]] void PersistentLockPublisher::publish_lower_mode(PoolIndex lock) {
   const Publication publication = get_publication(lock);
@@ -76,7 +82,7 @@ void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
     return;
   }
   ReplyHandler handle_reply;
-  if (table_.is_prepared(lock)) {
+  if (is_prepared(lock)) {
     const LockId id = table_.get_lock_id(lock);
     UnloggedLowering& lowering = unlogged_lowerings_[id];
     lowering = {combine_modes(lowering.prior_mode, publication.mode), lowering.change_count + 1};

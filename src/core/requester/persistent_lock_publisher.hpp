@@ -62,6 +62,8 @@ class PersistentLockPublisher {
       publish_lower_mode(lock);
     }
   }
+  // Also true for a lock that was adopted by itself, which stays in its prepared transaction.
+  bool is_prepared(PoolIndex lock) const;
   // Returns the mode to which a failure could return a prepared lock, if the lock has left that.
   // Its master must grant nothing that conflicts with it.
   std::optional<Mode> find_unlogged_mode(PoolIndex lock) const {
@@ -128,6 +130,7 @@ class PersistentLockPublisher {
  private:
   struct AdoptedLock {
     TransactionId transaction;
+    bool is_prepared = false;
     bool is_confirmed = false;
   };
 

@@ -28,7 +28,12 @@ Progress run_transaction_prepare(ClientSession& session, Arguments arguments) {
     return session.reply_with_status({StatusCode::cancelled, "the connection is closed"});
   }
   const Result<Transaction*> transaction = session.get_transaction();
-  session.get_savepoints().record_prepare();
+  // A second prepare is refused, and leaves the savepoints since the first.
+  if (const Result<bool> is_prepared =
+          transaction.is_ok() ? query_prepared_state(**transaction) : Result(false);
+      !is_prepared.is_ok() || !*is_prepared) {
+    session.get_savepoints().record_prepare();
+  }
   return session.await_event(transaction.is_ok()
                                  ? submit_prepare(session.get_service().queue, **transaction,
                                                   arguments[0], call_time, session.get_context())

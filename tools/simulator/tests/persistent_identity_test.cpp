@@ -185,6 +185,27 @@ TEST_F(PersistentIdentityTest, MasterLearnsOfLowerPreparedModeAfterLog) {
   }
 }
 
+// PREP-24.
+TEST_F(PersistentIdentityTest, PreparedLockThatIsAdoptedByItselfChangesAfterLog) {
+  for (const bool is_released : {false, true}) {
+    const std::string name = fmt::format("@2/{}", is_released);
+    create_orphan(3, {name}, name);
+    const LockId lock = acquire_lock(1, {}, {name}, {.adopt_orphan = true});
+    const Outcome& waiter = cluster_.request_lock(3, {}, {name, Mode::PW});
+    run_for(5ms);
+    network_.hold_link(1, 0);
+    if (is_released) {
+      release_lock(1, lock, {});
+    } else {
+      cluster_.convert_lock(1, lock, Mode::CR, {});
+    }
+    run_for(10ms);
+    EXPECT_FALSE(waiter.status) << name;
+    network_.release_link(1, 0);
+    EXPECT_EQ(cluster_.wait_for_status(waiter), StatusCode::ok) << name;
+  }
+}
+
 // PREP-10.
 TEST_F(PersistentIdentityTest, LocksThatHandlerHasPreparedAdmitItsSuccessor) {
   const NamedMode persistent{"@2/persistent"};
