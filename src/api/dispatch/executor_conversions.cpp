@@ -49,6 +49,7 @@ Status OperationExecutor::convert_lock() {
   }
   if (context_.is_refusing_locks() && !binding->has_transaction && operation_.mode != Mode::NL &&
       get_application_mode(index) == Mode::NL) [[unlikely]] {
+    context_.active_sessions.count_not_member_refusal(client_);
     return {RetryCause::not_member, "the node is quiesced; use another node"};
   }
   conversion = {.number = operation_.notice_context,

@@ -53,10 +53,15 @@ class HoldersTask final : public QueryTask {
   void add_holder(LockEntry holder) {
     Group& group = groups_[{holder.name, holder.held_mode.value_or(Mode::NL)}];
     ++group.count;
-    // Only the caller can tell which ranges overlap a waiter, so `limit` does not cut them.
-    if (!holder.range.value.get_view().is_whole() ||
-        std::binary_search(query_.waiting_transactions.begin(), query_.waiting_transactions.end(),
-                           holder.transaction)) {
+    // Only the caller can tell which ranges overlap a waiter, so `limit` does not cut them. They
+    // leave a quarter of the entries to other holders.
+    const bool is_range = !holder.range.value.get_view().is_whole();
+    if (is_range && ++range_count_ > kMaxEntryCount / 4 * 3) {
+      report_.is_truncated = true;
+      return;
+    }
+    if (is_range || std::binary_search(query_.waiting_transactions.begin(),
+                                       query_.waiting_transactions.end(), holder.transaction)) {
       if (reserve_entry()) {
         report_.holders.push_back(std::move(holder));
       }
@@ -74,8 +79,9 @@ class HoldersTask final : public QueryTask {
   }
 
   bool reserve_entry() {
-    report_.is_truncated = ++reserved_count_ > kMaxEntryCount;
-    return !report_.is_truncated;
+    const bool has_capacity = ++reserved_count_ <= kMaxEntryCount;
+    report_.is_truncated |= !has_capacity;
+    return has_capacity;
   }
 
   std::string finish_report() {
@@ -94,6 +100,7 @@ class HoldersTask final : public QueryTask {
       blocking_modes_;
   std::map<std::pair<std::string, Mode>, Group> groups_;
   std::uint64_t reserved_count_ = 0;
+  std::uint64_t range_count_ = 0;
   HolderList report_;
 };
 

@@ -9,21 +9,34 @@ AgentInvocation load_invocation(const NodeConfig& node) {
   return {node.fence_agent, node.fence_action, load_agent_options(node)};
 }
 
+AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {
+  for (const NodeConfig& node : config.nodes) {
+    if (node.fence_agent.empty()) {
+      continue;
+    }
+    try {
+      select_agent(node.id, hash_address(format_address(node.address)));
+    } catch (const std::exception&) {
+      selections_.at(node.id) = {};  // An attempt reads the options again, and reports the error.
+    }
+  }
+}
+
 std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
                                                            std::uint64_t address_hash) {
-  const auto has_address = [address_hash](const NodeConfig& entry) {
-    return hash_address(format_address(entry.address)) == address_hash;
+  const auto has_address = [address_hash](const std::optional<NodeConfig>& entry) {
+    return entry && hash_address(format_address(entry->address)) == address_hash;
   };
   Selection& selection = selections_.at(node);
   if (std::exchange(selection.address_hash, address_hash) != address_hash) {
     selection.invocation.reset();
   }
   const NodeConfig& initial = *config_.find_node(node);
-  const NodeConfig current = read_current_node(node).value_or(initial);
-  if (has_address(current)) {
-    AgentInvocation invocation = load_invocation(has_address(initial) ? initial : current);
+  if (const std::optional<NodeConfig> current = read_current_node(node);
+      current && has_address(current)) {
+    AgentInvocation invocation = load_invocation(has_address(initial) ? initial : *current);
     // A replacement changes the address first, which may have happened since the first read.
-    if (has_address(read_current_node(node).value_or(current))) {
+    if (has_address(read_current_node(node))) {
       selection.invocation = std::move(invocation);
     }
   }

@@ -23,10 +23,11 @@ AgentInvocation load_invocation(const NodeConfig& node);
 // Calls for different nodes may run concurrently.
 class AgentSelector {
  public:
-  // `config` is that of the local node's start, and outlives the selector.
-  explicit AgentSelector(const ClusterConfig& config) : config_(config) {}
+  // `config` is that of the local node's start, and outlives the selector. Selects each node's
+  // agent, for the case that the configuration file becomes unusable.
+  explicit AgentSelector(const ClusterConfig& config);
 
-  // Reads the options if `node`, which has an agent, still has the address of `address_hash`.
+  // Reads the options only if the file shows that `node` has an agent and `address_hash`.
   // Otherwise returns those of an earlier call for that address, or nothing. Throws as
   // load_agent_options().
   std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
