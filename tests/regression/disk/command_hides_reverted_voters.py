@@ -15,7 +15,7 @@ import signal
 import time
 
 from harness import run_reproduction, wait_until
-from leads_fixture import IS_CONTROL, VOTER_NAMES, Deployment
+from voters_fixture import IS_CONTROL, VOTER_NAMES, Deployment
 from support.namespaces import list_two_way_links
 
 

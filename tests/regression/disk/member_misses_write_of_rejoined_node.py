@@ -12,7 +12,7 @@ Expected: node 0 gets no lease until node 1 has answered, since it may have used
 import time
 
 from harness import run_reproduction, wait_until
-from leads_fixture import IS_CONTROL, Deployment
+from voters_fixture import IS_CONTROL, Deployment
 from support.namespaces import list_two_way_links
 
 

@@ -7,7 +7,7 @@ Expected: "A damaged file counts as missing", so the voter catches up and votes.
 """
 
 from harness import run_reproduction, wait_until
-from leads_fixture import IS_CONTROL, Deployment
+from voters_fixture import IS_CONTROL, Deployment
 
 
 def run_scenario():

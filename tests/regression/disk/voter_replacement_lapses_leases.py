@@ -17,7 +17,7 @@ import threading
 import time
 
 from harness import run_reproduction, start_thread
-from leads_fixture import IS_CONTROL, VOTER_NAMES, Deployment
+from voters_fixture import IS_CONTROL, VOTER_NAMES, Deployment
 
 IS_SILENT = "--silent" in sys.argv
 FILTER_TABLE = "table ip faults {\nchain input {\ntype filter hook input priority 0\n}\n}\n"
