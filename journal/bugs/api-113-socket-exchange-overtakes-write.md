@@ -13,4 +13,4 @@ write.
 
 **Test.** `tests/regression/clients/socket_exchange_overtakes_write.py`.
 
-**Cost.** A client that pipelines without a pause keeps both modes until its input is drained.
+**Cost.** See also SOCK-14, which narrowed the rule. A client that pipelines without a pause keeps both modes until its input is drained.

@@ -1,5 +1,8 @@
 #include "server/connection.hpp"
 
+#include <algorithm>
+#include <cctype>
+
 #include "runtime/server_hooks.hpp"
 #include "server/commands.hpp"
 #include "server/connection_set.hpp"
@@ -11,6 +14,14 @@ namespace {
 constexpr std::size_t kMaxDeferredOutputSize = std::size_t{16} << 10;
 // A hand-over to the engine's thread costs about as much as the crossings of two commands.
 constexpr std::size_t kMinHandOverCommandCount = 3;
+
+// A false match, as in a name, only keeps the old mode of an exchange until that command has run.
+bool may_contain_write(std::string_view commands) {
+  constexpr std::string_view kName = "DISK.WRITE";
+  return std::search(commands.begin(), commands.end(), kName.begin(), kName.end(),
+                     [](unsigned char left, char right) { return std::toupper(left) == right; }) !=
+         commands.end();
+}
 
 }  // namespace
 
@@ -191,7 +202,7 @@ void Connection::confirm_read_exchanges() {
     return;
   }
   if ((session_.is_waiting_in_queue() && !session_.allows_unguarded_writes()) ||
-      (input_.is_empty() && !session_.get_block().is_executing() && !socket_.has_new_input())) {
+      (!socket_.has_new_input() && !may_contain_write(input_.get_bytes()))) {
     session_.confirm_sent_exchanges();
   }
 }

@@ -1,4 +1,4 @@
-# case: API-114
+# case: API-120
 """A failed request for persistence keeps a rollback from lowering the lock.
 
 A transaction holds CR, sets a savepoint, and raises the lock to PR with hold_at_least(). Its

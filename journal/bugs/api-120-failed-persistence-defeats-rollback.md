@@ -1,4 +1,4 @@
-# API-114: a failed request for persistence kept a rollback from lowering the lock
+# API-120: a failed request for persistence kept a rollback from lowering the lock
 
 **Found by** a model-run tester.
 
