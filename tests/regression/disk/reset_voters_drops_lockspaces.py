@@ -1,5 +1,6 @@
 # case: DISK-100
 # case: DISK-100 --stopped
+# case: DISK-136 --stopped --late-change
 """`interlock reset-voters` deletes every lockspace, and with them their prepared locks.
 
 Trigger: a transaction prepares an EX lock in the lockspace `sales`. The state files of the voters
@@ -11,11 +12,13 @@ Expected: "no data and no prepared lock" is lost. So `sales` lists the prepared 
 try-lock of its name gets CONFLICT. `default` lists no transaction of `sales`. With running nodes,
 `default` also keeps its `--disk-access read_only`. A reset that refuses is accepted.
 
+`--late-change` makes `default` read-only only after the nodes have stopped, and expects that too.
 `--control` prepares the lock in `default`, and defines no lockspace.
 """
 
 import argparse
 import signal
+import sys
 
 import harness
 from support.voter_cluster import VOTER_IDS, start_voter_cluster
@@ -23,6 +26,8 @@ from support.waiting import wait_until
 
 SEAT = "seat/12/7"
 GLOBAL_ID = "sale-4711"
+IS_CHANGE_LATE = "--late-change" in sys.argv
+RESTRICT_ARGUMENTS = ("lockspace", "set", "default", "--disk-access", "read_only")
 CREATE_ARGUMENTS = ("lockspace", "create", "sales", "--users", "all")
 
 
@@ -48,6 +53,8 @@ def reset_voters(cluster, is_stopped, token):
     incarnations = cluster.get_incarnations(cluster.node_ids)
     if is_stopped:
         cluster.kill_nodes(*cluster.node_ids)
+    if IS_CHANGE_LATE:
+        cluster.run_operator(*RESTRICT_ARGUMENTS)
     cluster.kill_voters(*VOTER_IDS)
     for voter_id in VOTER_IDS:
         cluster.get_state_file(voter_id).unlink()
@@ -70,12 +77,14 @@ def reproduce():
     parser = argparse.ArgumentParser()
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--stopped", action="store_true")
+    parser.add_argument("--late-change", action="store_true")
     options = parser.parse_args()
     lockspace = "default" if options.control else "sales"
     with start_voter_cluster(2) as cluster:
         if not options.control:
             cluster.run_operator(*CREATE_ARGUMENTS)
-            cluster.run_operator("lockspace", "set", "default", "--disk-access", "read_only")
+            if not IS_CHANGE_LATE:
+                cluster.run_operator(*RESTRICT_ARGUMENTS)
         client, reply = connect(cluster, lockspace)
         assert reply == "OK", reply
         token = client.execute("LOCK.TOKEN", client.acquire_lock(SEAT, "EX"))
@@ -102,7 +111,7 @@ def reproduce():
                 problems.append(f"default lists {global_ids!a}")
             other_client.acquire_lock("page", "EX")
             reply = other_client.execute("DISK.WRITE", 0, "new", "page")
-            if reply == "OK" and not options.stopped:
+            if reply == "OK" and (IS_CHANGE_LATE or not options.stopped):
                 problems.append("default wrote the disk despite read_only")
         for node in cluster.nodes.values():
             node.send_signal(signal.SIGKILL)

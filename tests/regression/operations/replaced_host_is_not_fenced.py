@@ -1,5 +1,6 @@
 # case: OPS-110
 # case: OPS-110 --unchanged-options
+# case: OPS-120 --unchanged-options --skip-step
 """With fence agents, "Replace a node's host" fences the wrong host, and a live holder's EX moves.
 
 The agent is Debian's fence_redfish, against a mock BMC. Node 2 moves from db2 to db3.
@@ -11,6 +12,7 @@ still names db2. When the node on db3 later hangs with an EX lock, the agent reb
 
 Expected: the lock is granted only after a reset of its holder's host. The second variant is also
 fixed if node 2 refuses to join, or if the runbook has a step for the options file.
+--skip-step omits that step.
 
 --control: node-2.fence names the holder's host, whose BMC answers.
 """
@@ -56,7 +58,7 @@ def replace_hung_host(cluster, bmc):
 def replace_stopped_host(cluster, bmc):
     assert cluster.stop_node(2) == 0
     change_address(cluster)
-    if IS_CONTROL or has_options_step():
+    if IS_CONTROL or (has_options_step() and "--skip-step" not in sys.argv):
         write_agent_options(cluster, bmc, 2, "db3")
     cluster.spawn_node(2)
     if not wait_until(lambda: has_members(cluster, "0,1,2"), 20):

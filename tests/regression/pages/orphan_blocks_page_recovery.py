@@ -1,5 +1,6 @@
 # case: PAGE-1
 # case: PAGE-1 --exclusive
+# case: PAGE-16 --written
 """The recovery of a page never ends if the failed node kept an orphan on that page.
 
 Node 0, the oldest member, attaches an unwritten page and releases it. A session of node 1 reads the
@@ -7,6 +8,7 @@ page in PR, prepares its transaction and disconnects, so node 0 keeps that orpha
 The handler follows docs/reference/pages.md: it must take EX or PW, and must not skip the page. The
 coordinator keeps sending PREPARED.END. Expected: one of them succeeds, and the recovery completes
 within TIMEOUT_S. --control lets node 2 attach the page and fail instead. --exclusive prepares EX.
+--written attaches a page that the disk already has.
 """
 
 import sys
@@ -76,7 +78,8 @@ def run_scenario():
         handler.read_step()
         writer, session, coordinator = (cluster.connect(node_id) for node_id in (failed_id, 1, 1))
         lock = writer.acquire_lock("page/1", "EX")
-        assert writer.execute("PAGE.SET", lock, 1, "sold") == "OK"
+        page_flags = ["ONDISK"] if "--written" in sys.argv else []
+        assert writer.execute("PAGE.SET", lock, 1, "sold", *page_flags) == "OK"
         assert writer.execute("UNLOCK", lock) == "OK"
         session.acquire_lock("page/1", "EX" if "--exclusive" in sys.argv else "PR")
         assert session.execute("TXN.PREPARE", "booking-1") == "OK"

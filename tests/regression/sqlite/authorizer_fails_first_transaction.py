@@ -1,4 +1,4 @@
-# case: SQL-102
+# case: SQL-111
 """With an authorizer that denies pragmas, a first BEGIN IMMEDIATE gets SQLITE_CANTOPEN.
 
 The program runs no pragma. The extension prepares PRAGMA mmap_size in the file's first lock, and

@@ -1,5 +1,6 @@
-# case: SQL-101
-# case: SQL-100 --conflict
+# case: SQL-110
+# case: SQL-110 --conflict
+# case: SQL-112 --trace
 """A connection that has lost its locks still answers from page 1 and from its parsed schema.
 
 A job has an open cursor, and its node restarts. Another node then migrates the database: it sets
@@ -8,6 +9,7 @@ fail. SQLite calls no xFetch for page 1, so they return the old version and the 
 DROP TABLE IF EXISTS is confirmed without effect.
 
 --conflict needs no fault: with concurrent=1, the job loses its locks in a refused COMMIT.
+--trace: the job sets a trace callback of its own.
 --control: the job has fetched all rows of the cursor.
 """
 
@@ -44,6 +46,8 @@ def reproduce_fault():
             "CREATE TABLE train(id); INSERT INTO train VALUES (1), (2), (3);"
             "CREATE TABLE seat(owner); INSERT INTO seat VALUES ('free'); PRAGMA user_version = 1")
         cursor = job.execute("SELECT * FROM train")
+        if "--trace" in sys.argv:
+            job.set_trace_callback(lambda _: None)
         if "--control" in sys.argv:
             cursor.fetchall()
         else:
