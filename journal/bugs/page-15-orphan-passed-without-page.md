@@ -6,6 +6,9 @@ A model-run tester found it in the first fix of [PAGE-1](page-1-orphan-blocks-pa
 
 **Fix.** A second probe, in CR, tells a guard from a frozen name. Only a guard, or a call of `confirm_page_written` on the handler's node during the recovery, lets an adoption pass an orphan.
 
+A second model-run test broke that: the last recovery completed between the probe in PR and the one in CR, and up to 752 adoptions were granted. Now the probe in CR comes first, both must be of one epoch,
+only `conflict` shows a guard, and an adoption without a running recovery passes nothing. `tests/regression/pages/unfreeze_between_probes_passes_orphan.py` has that case.
+
 **Cost.** Without that call, an orphan still refuses the handler on a written page, and on one whose guard name is frozen.
 
 **Tests.** `PersistentIdentityTest.FrozenGuardNameIsNoEvidenceOfPage`, `tests/regression/pages/handler_passes_orphan_without_page.py`.

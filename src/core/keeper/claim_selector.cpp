@@ -159,7 +159,8 @@ class ClaimSelector {
 
   bool can_pass_orphans() const { return tables_.context.view.protocol_version >= 9; }
   bool may_repair_page() const {
-    return can_pass_orphans() && can_write_value(request_.mode) && range_.is_whole();
+    return can_pass_orphans() && !request_.recoveries.empty() && can_write_value(request_.mode) &&
+           range_.is_whole();
   }
   // Whether `lock` is prepared, and nobody can adopt or end it before the handler has completed.
   bool is_prepared_behind_handler(PoolIndex lock) const {

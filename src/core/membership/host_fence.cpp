@@ -14,8 +14,8 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
     case kAgentAbandoned:
       return "lost the node that ran it";
     case kAgentHostChanged:
-      return "was not started, since the node now has another address and its options may name the "
-             "new host";
+      return "was not started, since the configuration file is invalid or gives the node another "
+             "address, so its options may name a new host";
     default:
       return fmt::format("exited with status {}", outcome);
   }

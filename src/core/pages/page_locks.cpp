@@ -126,7 +126,7 @@ void PageLocks::handle_lock_events() {
 void PageLocks::handle_outcome(const Event& event) {
   if (const auto probe = probes_.extract(event.lock)) {
     release_lock(probe.key(), probe.mapped().lockspace);
-    return probe.mapped().callback(event.type == EventType::granted);
+    return probe.mapped().callback(event.status);
   }
   const auto pending = pending_locks_.extract(event.lock);
   if (!pending) {

@@ -22,7 +22,7 @@ enum class PageOwnership : std::uint8_t { none, written, unwritten };
 // The locks bypass limits and flow control, since a release waits for them. Not thread-safe.
 class PageLocks {
  public:
-  using ProbeCallback = std::function<void(bool is_granted)>;
+  using ProbeCallback = std::function<void(StatusCode outcome)>;
 
   PageLocks(NodeContext& context, Requester& requester)
       : context_(context), requester_(requester) {}

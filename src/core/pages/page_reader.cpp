@@ -80,9 +80,10 @@ void PageReader::start_fetch(Read read, PageStamp stamp) {
 
 void PageReader::start_probe(Read read) {
   const auto entry = begin_step(std::move(read), Step::probe, context_.now + kProbeTimeout);
-  entry->second.probe = locks_.start_probe(entry->second.name, [this, entry](bool is_granted) {
+  entry->second.probe = locks_.start_probe(entry->second.name, [this, entry](StatusCode outcome) {
     Read probed_read = take_read(entry);
-    is_granted ? probed_read.callback({PageState::on_disk}) : start_survey(std::move(probed_read));
+    outcome == StatusCode::ok ? probed_read.callback({PageState::on_disk})
+                              : start_survey(std::move(probed_read));
   });
 }
 

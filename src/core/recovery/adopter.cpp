@@ -111,19 +111,23 @@ void Adopter::send_claim(LockId id, PageProbeResult page_probe) {
       std::move(request), [this, id](const KeeperReply& reply) { handle_reply(id, reply); });
 }
 
-// Only evidence of a page lets an adoption pass an orphan. A probe in PR fails on a guard, but also
-// on any frozen name, and one in CR only on the latter. No name is unfrozen while a handler's
-// adoption is pending. Probes in these modes do not fail each other.
+// Only evidence of a page lets an adoption pass an orphan. A probe in PR conflicts with a guard,
+// but also on any frozen name, and one in CR only on the latter. The probe in CR comes first, since
+// a name can unfreeze at any time, but freezes only in a new epoch. These modes are compatible.
 void Adopter::classify_page(LockId id, const std::string& name) {
   if (page_names_.contains(name)) {
     return send_claim(id, PageProbeResult::page);
   }
-  probe_page_(name, Mode::PR, [this, id, name](bool has_no_guard) {
-    if (has_no_guard) {
+  probe_page_(name, Mode::CR, [this, id, name, epoch = context_.view.epoch](StatusCode outcome) {
+    if (outcome != StatusCode::ok) {
       return send_claim(id, PageProbeResult::no_evidence);
     }
-    probe_page_(name, Mode::CR, [this, id](bool is_unfrozen) {
-      send_claim(id, is_unfrozen ? PageProbeResult::page : PageProbeResult::no_evidence);
+    probe_page_(name, Mode::PR, [this, id, epoch](StatusCode guard_outcome) {
+      if (context_.view.epoch != epoch) {
+        return send_claim(id);
+      }
+      send_claim(id, guard_outcome == StatusCode::conflict ? PageProbeResult::page
+                                                           : PageProbeResult::no_evidence);
     });
   });
 }

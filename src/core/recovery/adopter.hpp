@@ -12,8 +12,8 @@ namespace interlock {
 // RequestCompleter then commits it in the log, and delivers the grant.
 class Adopter {
  public:
-  // Starts a try-lock in that mode on the guard name of that page, and later reports its grant.
-  using PageProber = std::function<void(std::string_view, Mode, std::function<void(bool)>)>;
+  // Starts a try-lock in that mode on the guard name of that page, and later reports its outcome.
+  using PageProber = std::function<void(std::string_view, Mode, std::function<void(StatusCode)>)>;
 
   Adopter(NodeContext& context, Requester& requester, DeferredTasks& tasks, PageProber probe_page)
       : context_(context),

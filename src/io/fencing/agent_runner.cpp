@@ -98,6 +98,7 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) {
     cause = fmt::format(": {}", error.what());
   }
   if (outcome == 0) {
+    selector_.forget_selection(node.id);
     logger_.info("{} succeeded", attempt);
     return {node.id};
   }

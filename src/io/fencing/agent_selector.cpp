@@ -4,6 +4,13 @@
 #include "membership/host_fence.hpp"
 
 namespace interlock::fencing {
+namespace {
+
+std::uint64_t hash_node_address(const NodeConfig& node) {
+  return hash_address(format_address(node.address));
+}
+
+}  // namespace
 
 AgentInvocation load_invocation(const NodeConfig& node) {
   return {node.fence_agent, node.fence_action, load_agent_options(node)};
@@ -15,32 +22,46 @@ AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {
       continue;
     }
     try {
-      select_agent(node.id, hash_address(format_address(node.address)));
+      if (const auto invocation = load_verified_invocation(node.id, hash_node_address(node))) {
+        initial_options_.at(node.id) = invocation->options;
+      }
     } catch (const std::exception&) {
-      selections_.at(node.id) = {};  // An attempt reads the options again, and reports the error.
+      initial_options_.at(node.id).reset();  // An attempt reads them again, and reports the error.
     }
   }
 }
 
 std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
                                                            std::uint64_t address_hash) {
-  const auto has_address = [address_hash](const std::optional<NodeConfig>& entry) {
-    return entry && hash_address(format_address(entry->address)) == address_hash;
-  };
   Selection& selection = selections_.at(node);
   if (std::exchange(selection.address_hash, address_hash) != address_hash) {
     selection.invocation.reset();
   }
   const NodeConfig& initial = *config_.find_node(node);
-  if (const std::optional<NodeConfig> current = read_current_node(node);
-      current && has_address(current)) {
-    AgentInvocation invocation = load_invocation(has_address(initial) ? initial : *current);
-    // A replacement changes the address first, which may have happened since the first read.
-    if (has_address(read_current_node(node))) {
-      selection.invocation = std::move(invocation);
+  if (auto invocation = load_verified_invocation(node, address_hash)) {
+    selection.invocation = std::move(invocation);
+  } else if (!selection.invocation && hash_node_address(initial) == address_hash) {
+    if (AgentInvocation current = load_invocation(initial);
+        current.options == initial_options_.at(node)) {
+      selection.invocation = std::move(current);
     }
   }
   return selection.invocation;
+}
+
+std::optional<AgentInvocation> AgentSelector::load_verified_invocation(
+    NodeId node, std::uint64_t address_hash) const {
+  const std::optional<NodeConfig> current = read_current_node(node);
+  if (!current || hash_node_address(*current) != address_hash) {
+    return std::nullopt;
+  }
+  const NodeConfig& initial = *config_.find_node(node);
+  AgentInvocation invocation =
+      load_invocation(hash_node_address(initial) == address_hash ? initial : *current);
+  // A replacement changes the address first, which may have happened since the first read.
+  const std::optional<NodeConfig> later = read_current_node(node);
+  return later && hash_node_address(*later) == address_hash ? std::optional(std::move(invocation))
+                                                            : std::nullopt;
 }
 
 std::optional<NodeConfig> AgentSelector::read_current_node(NodeId node) const {

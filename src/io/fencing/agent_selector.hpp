@@ -23,14 +23,15 @@ AgentInvocation load_invocation(const NodeConfig& node);
 // Calls for different nodes may run concurrently.
 class AgentSelector {
  public:
-  // `config` is that of the local node's start, and outlives the selector. Selects each node's
-  // agent, for the case that the configuration file becomes unusable.
+  // `config` is that of the local node's start, and outlives the selector.
   explicit AgentSelector(const ClusterConfig& config);
 
   // Reads the options only if the file shows that `node` has an agent and `address_hash`.
-  // Otherwise returns those of an earlier call for that address, or nothing. Throws as
-  // load_agent_options().
+  // Otherwise returns those of an earlier call for that address, or those that have not changed
+  // since the construction, or nothing. Throws as load_agent_options().
   std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
+  // The fence of `node` has succeeded, so its next one may be of another host.
+  void forget_selection(NodeId node) { selections_.at(node) = {}; }
 
  private:
   struct Selection {
@@ -38,11 +39,14 @@ class AgentSelector {
     std::optional<AgentInvocation> invocation;
   };
 
+  std::optional<AgentInvocation> load_verified_invocation(NodeId node,
+                                                          std::uint64_t address_hash) const;
   // Returns nothing if the file is unusable, or has no agent for `node`.
   std::optional<NodeConfig> read_current_node(NodeId node) const;
 
   const ClusterConfig& config_;
   std::array<Selection, kMaxNodeCount> selections_;
+  std::array<std::optional<std::string>, kMaxNodeCount> initial_options_;
 };
 
 }  // namespace interlock::fencing
