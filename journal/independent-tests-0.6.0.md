@@ -1,0 +1,32 @@
+# Independent tests of the fixes for 0.6.0
+
+Every tester was a model with no part in the change. Each find is a script on the unchanged programs, with a control. Class 1 is a loss, a conflict of holders or a security hole; class 2 any other wrong answer, crash, hang or eviction; class 3 the rest.
+
+| Subject | Class 1 | Class 2 | Class 3 | Of these, caused by a fix |
+|---|--:|--:|--:|--:|
+| 0.5.0: the core | 1 | 4 | 4 | |
+| 0.5.0: the clients | 3 | 2 | 4 | |
+| 0.5.0: the operator's tools | 1 | 3 | 5 | |
+| Fixes of the core and the membership | 0 | 2 | 1 | 0 |
+| Fixes of the storage | 2 | 4 | 0 | 4 |
+| Fixes of the socket, pages and SQLite | 3 | 1 | 1 | 3 |
+| Fixes of prepared locks and long steps | 1 | 2 | 2 | 3 |
+| Fixes of the operator's tools | 1 | 1 | 3 | 4 |
+| The repairs of those finds | 2 | 1 | 1 | 4 |
+
+Every tester found something, so the bugs are not exhausted. Of the 28 finds in fixes, 18 were new. Two fixes had to be repaired twice, and both had inferred a fact from indirect evidence:
+that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), and that an options file names a host ([OPS-117](bugs/ops-117-invalid-file-fences-replacement.md)). Their third versions have had no independent test.
+
+## Leads that nobody has followed
+
+- A `fail_if_retained` request waited 0.72 s on a node that had just rejoined. The checker's limit is 0.7 s.
+- A disk service of 0.5.0 still serves after protocol 9 is finalized. `backup` and `reset-voters` take nodes of 0.4.0 for silent.
+- `evict` may outlast its `--timeout` on a hung device. `--highest-token 010` is read as octal. `inf` or `nan` in `osd dump` may break the check of the pool.
+- A `local` node that starts after a writeback error never sees it.
+- An authorizer that allows only `mmap_size=0` may bring SQL-101 back. That was seen twice before the fix of SQL-111, without a script.
+- `LOCKSLOST` never refuses a pooled connection that keeps a `NOTXN` lock, or a successor while a forked child keeps the old connection open.
+- A refused `begin_transaction` may block on a paused node.
+- Python counts a prepare that was refused with `io_error` as possibly prepared. Over 4,096 ends of unknown IDs cancel any prepare that was called before them.
+- A handler calls `confirm_page_written` without a lock, so the version that it has read may not be durable. `Adopter::page_names_` has no bound during a recovery.
+- The check of REC-65 allows a higher mode for a handler's orphans beyond the end of their recovery.
+- The script of DISK-29 also passes on 0.4.0 since its change, so it is not known to detect that bug.
