@@ -178,6 +178,11 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [The history check, and three leads](history-check.md) | In force |
 | [The independent audit](audit.md) | In force |
 | [The independent check of 0.5.0](independent-check-0.5.0.md) | Record |
+| [One check of freshness, and settings on the storage](storage-freshness.md) | In force |
+| [Checking SQLite's cached reads](sqlite-cached-reads.md) | In force |
+| [Arguments that depend on the order of different links](link-order.md) | In force |
+| [Independent tests of the fixes for 0.6.0](independent-tests-0.6.0.md) | Record |
+| [Snapshots of one instant on Ceph](ceph-snapshots.md) | In force |
 | [Random API calls against a model](api-model-test.md) | In force |
 | [Fuzzing](fuzzing.md) | In force |
 | [Checking the SQLite extension from outside](sqlite-checks.md) | In force |
