@@ -30,3 +30,13 @@ that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), an
 - A handler calls `confirm_page_written` without a lock, so the version that it has read may not be durable. `Adopter::page_names_` has no bound during a recovery.
 - The check of REC-65 allows a higher mode for a handler's orphans beyond the end of their recovery.
 - The script of DISK-29 also passes on 0.4.0 since its change, so it is not known to detect that bug.
+
+## The cost of the fixes
+
+9413a732 and 1a8c7f01 ran alternately on an idle host with 32 vCPUs, three times each, with `interlock bench --seed 7919`. Only `hot-row` may be slower, by 4% in the median.
+
+| Workload | 0.5.0 | With the fixes |
+|---|---|---|
+| `ticketing`, p99 lock time in µs | 537, 489, 487 | 532, 446, 463 |
+| `hot-row`, thousand requests/s | 54.2, 50.6, 52.9 | 50.9, 50.0, 50.8 |
+| `rows`, million requests/s | 2.61, 2.67, 2.61 | 2.63, 2.75, 2.74 |
