@@ -11,6 +11,7 @@ This lists each place where a node gets messages about one lock or name from two
 | The sender's report, and the successor's | The master applies them in reverse. | The successor's report proves all earlier grants. The senders' updates are ignored up to their own reports. |
 | The successor's report, and the sender's eviction | A stale value becomes valid. | **Was wrong** ([LOCK-3](bugs/lock-3-late-report-revives-value.md)). The end of the chain invalidates again. |
 | The source's `Suspend`, and the destination's `Rebind` | The `Rebind` arrives first. | The source transfers only after the owner's reply to `Suspend`. |
+| The source's answer, and the destination's `Rebind` | The answer arrives for a lock that has another master. | **Was wrong** ([LOCK-20](bugs/lock-20-answer-follows-rebind.md)). Each answer after a `Suspend` now repeats the suspension. |
 | The destination's `Rebind`, and a new view | A lock is taken for lost, or for safe. | Only the flush markers decide, and each follows its sender's `Rebind` or `Resume`. **The index by name and the undelivered grants did not wait for that** ([LOCK-2](bugs/lock-2-lost-lock-not-indexed.md), [LOCK-16](bugs/lock-16-rebind-loses-undelivered-grant.md)). |
 | A predecessor's `Transfer`, and a request for the name | The directory node creates a second resource. | It asks each predecessor first, whose reply follows its transfers. |
 | A witness's record, and the master's answer to itself | The lock is used before a second node knows it. | The answer waits for the acknowledgement. |

@@ -24,9 +24,11 @@ class WitnessLink {
               LockQueues& queues)
       : context_(context), shard_map_(shard_map), resources_(resources), queues_(queues) {}
 
-  // Sends `message` about a lock on `resource` to its owner, in order with earlier ones.
+  // Sends `message` about a lock on `resource` to its owner, in order with earlier ones. A handover
+  // then suspends the locks again, since a RebindMessage could overtake `message`.
   template <typename Message>
   void send_to_owner(MemberId owner, PoolIndex resource, const Message& message) {
+    resources_[resource].is_unchanged = false;
     send_behind_records(owner, awaited_nodes_ != 0 ? find_witness(owner, resource) : std::nullopt,
                         message);
   }

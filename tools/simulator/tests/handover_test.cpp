@@ -124,6 +124,38 @@ TEST_F(HandoverTest, RestoresLockThatSuspendedDelegationCoversAfterItsDestinatio
   EXPECT_EQ(cluster_.wait_for_outcome(writer), StatusCode::ok);
 }
 
+// LOCK-20. A conversion ends the first round, and the waiter's new position follows the next
+// SuspendMessage.
+TEST_F(HandoverTest, RebindDoesNotOvertakeDelayedPositionReport) {
+  const auto request_range = [this](NodeId node, Mode mode) -> ClientLock& {
+    ClientLock& lock = *client_.request_lock(node, &cluster_.begin_transaction(node), name_, mode,
+                                             {}, false, make_integer_range(0, 3));
+    cluster_.run_for(5ms);
+    return lock;
+  };
+  ClientLock& holder = request_range(0, Mode::PR);
+  ClientLock& converter = request_range(1, Mode::PR);
+  const ClientLock& waiter = request_range(2, Mode::EX);
+  SimulatedNetwork& network = cluster_.get_network();
+  injector_.drain_node(kFailingNode);
+  wait_for_message(SuspendMessage::kType);
+  network.hold_link(1, kFailingNode);
+  client_.request_conversion(converter, Mode::EX, {});
+  cluster_.run_for(2ms);
+  network.hold_link(kFailingNode, 2);
+  network.release_link(1, kFailingNode);
+  cluster_.run_for(2ms);
+
+  step_link(kFailingNode, 2, [this] { return get_sent_count(RebindMessage::kType) != 0; });
+  network.release_link(kFailingNode, 2);
+
+  cluster_.wait_until([this] { return get_view().is_demoted(kFailingNode); });
+  client_.release_lock(holder);
+  ASSERT_EQ(cluster_.wait_for_outcome(converter), StatusCode::ok);
+  client_.release_lock(converter);
+  EXPECT_EQ(cluster_.wait_for_outcome(waiter), StatusCode::ok);
+}
+
 class WideHandoverTest : public TakeoverTest {
  protected:
   static constexpr NodeId kWideNodeCount = 16;
