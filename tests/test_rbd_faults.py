@@ -15,7 +15,7 @@ import threading
 import time
 
 import pytest
-from local_ceph import MONITOR_NAMES, OSD_NAMES, POOL_NAME
+from local_ceph import MONITOR_NAMES, OSD_NAMES, POOL_NAME, start_ceph_cluster
 
 from support.cluster import pause_process
 from support.rbd_cluster import provide_ceph, start_rbd_cluster  # noqa: F401
@@ -180,8 +180,11 @@ def test_locks_are_granted_while_all_data_io_stalls(ceph):
     ceph.wait_for_redundancy()
 
 
-def test_reads_that_wait_for_one_osd_delay_no_others(ceph):
-    with start_rbd_cluster(ceph, 1) as cluster:
+def test_reads_that_wait_for_one_osd_delay_no_others():
+    # osd.0 has a replica of every placement group, and a primary serves reads only for 0.8 times
+    # osd_heartbeat_grace after each replica's last answer. The grace also keeps osd.0 up.
+    with (start_ceph_cluster({"osd_heartbeat_grace": 600}) as ceph,
+          start_rbd_cluster(ceph, 1) as cluster):
         name = re.search(r'^rbd_image = "(.*)"$', cluster.config_file.read_text(), re.M)[1]
         prefix = json.loads(subprocess.check_output(
             ["rbd", "--conf", ceph.config_file, "info", "--format", "json", f"{POOL_NAME}/{name}"]
@@ -190,13 +193,10 @@ def test_reads_that_wait_for_one_osd_delay_no_others(ceph):
             f"{prefix}.{FIRST_DATA_OBJECT_INDEX + index:016x}"))["acting_primary"]:
             index * OBJECT_SIZE for index in range(64)}
         clients = [cluster.connect(0) for _ in range(40)]  # Their reads exceed librados' 100 MiB.
-        ceph.run_command("osd set", key="nodown")
-        try:
-            with inject_daemon_fault(ceph, "pause", "osd.0"):
-                for client in clients:
-                    client.send_command("DISK.READ", offsets[0], OBJECT_SIZE)
-                time.sleep(1)
-                assert cluster.connect(0).run_command("DISK.READ", offsets[1], 1) == b"\0"
-        finally:
-            ceph.run_command("osd unset", key="nodown")
+        with inject_daemon_fault(ceph, "pause", "osd.0"):
+            for client in clients:
+                client.send_command("DISK.READ", offsets[0], OBJECT_SIZE)
+            time.sleep(2)
+            assert cluster.connect(0).run_command("DISK.READ", offsets[1], 1) == b"\0"
+            assert not any(client.has_input() for client in clients)
         assert all(client.read_reply() == bytes(OBJECT_SIZE) for client in clients)
