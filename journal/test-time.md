@@ -72,6 +72,18 @@ The first measurement ignored all reservations, which overloaded the CPUs. Two o
 Nearly all are a fault's duration, or the time in which an eviction must not happen. Of four that await an eviction, only one could become a condition: with
 a recovery handler, `INFO` shows `rebuilding` until the recovery, so no field marks the end of the takeover.
 
+### The profile at 03995886
+
+A test that is not in the profile gets a group and a process of its own, and 1,083 were missing. These durations of the stage `scheduled` come from a replay of one run's
+measured times through `CpuPool`. It gives 1,678 s for the former profile, which took 1,653 and 1,663 s.
+
+| Profile | Jobs | Seconds |
+|---|--:|--:|
+| The former | 2,314 | 1,678 |
+| The new measurement | 1,665 | 1,487 |
+| With the higher of each test's two peaks, since 248 tests would otherwise start to share on the evidence of one run | 1,668 | 1,532 |
+| The same, and no test of Ceph shares a group (chosen) | 1,669 | 1,570 |
+
 ## Caches
 
 | Option | Result |

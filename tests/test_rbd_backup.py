@@ -16,7 +16,7 @@ from support.rbd_cluster import provide_ceph, start_rbd_cluster  # noqa: F401
 from support.voter_storage import exchange_data
 
 # Debian's librbd is not instrumented.
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.exclusive_cpus]
 
 BACKUP_DATA_OFFSET = 128 << 10
 HOLD, CONFIRM = 0, 1

@@ -24,7 +24,7 @@ from support.survival import check_survival
 from support.waiting import wait_until
 
 # Debian's librbd is not instrumented.
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.exclusive_cpus]
 
 OBJECT_SIZE = 4 << 20
 FIRST_DATA_OBJECT_INDEX = 577

@@ -14,7 +14,7 @@ from support.resp import get_error_code
 from support.waiting import TIMEOUT
 
 # Debian's librbd is not instrumented.
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.exclusive_cpus]
 
 OBJECT_SIZE = 4 << 20
 FENCE_LEASE_S = 0.3

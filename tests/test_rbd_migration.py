@@ -19,7 +19,7 @@ from support.waiting import TIMEOUT, wait_until
 from test_stored_formats import verify_content
 
 # LeakSanitizer does not run under strace, and Debian's librbd is not instrumented.
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.exclusive_cpus]
 
 DATA_SIZE = 3 << 20
 # The second MiB stays a hole.

@@ -21,7 +21,7 @@ from support.voter_storage import OLDER_STORAGE, exchange_data, verify_refusal
 from support.waiting import TIMEOUT, wait_until
 
 # Debian's librbd is not instrumented.
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, pytest.mark.exclusive_cpus]
 
 OBJECT_SIZE = 4 << 20
 

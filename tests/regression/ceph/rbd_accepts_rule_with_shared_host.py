@@ -1,4 +1,4 @@
-# case: RBD-12
+# case: RBD-12 @exclusive
 """C1: a node accepts a CRUSH rule that puts two replicas on one host.
 
 The rule is that of Ceph's manual for a primary on SSDs: one host for the first replica, and then

@@ -1,4 +1,4 @@
-# case: RBD-3 @race
+# case: RBD-3 @race @exclusive
 """C5, A1: a node that was cut off from Ceph writes into the snapshot that `backup` is reading.
 
 Node 1 alone cannot reach the OSD that has the image's header, and stays a member. Its watch expires

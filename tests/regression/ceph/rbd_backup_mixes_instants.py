@@ -1,4 +1,4 @@
-# case: RBD-2 @race
+# case: RBD-2 @race @exclusive
 """C5, A1, X13: a backup on RBD has a write, and lacks an earlier confirmed write.
 
 Node 0 writes a rising counter. Sessions of node 1 write copies of its last confirmed value. So at

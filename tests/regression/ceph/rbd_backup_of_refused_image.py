@@ -1,4 +1,4 @@
-# case: RBD-5
+# case: RBD-5 @exclusive
 """A2, C5: on RBD, `backup` succeeds on an image that the nodes refuse as an older copy.
 
 Default: an earlier `rbd copy` takes the image's name, while the nodes run on the original.

@@ -1,4 +1,4 @@
-# case: RBD-5
+# case: RBD-5 @exclusive
 """`backup` succeeds on an RBD image that the nodes refuse, and so lacks confirmed writes.
 
 A write is confirmed after an RBD snapshot, and a backup is taken. The image is then rolled back to

@@ -1,4 +1,4 @@
-# case: RBD-4
+# case: RBD-4 @exclusive
 """`backup` on Ceph omits the data beyond its own host's `disk.size`, and reports success.
 
 The data grows from 4 to 8 MiB as in docs/reference/ceph.md, and a write at 6 MiB is confirmed.

@@ -1,4 +1,4 @@
-# case: RBD-9 @race
+# case: RBD-9 @race @exclusive
 """A1, C5: after an interrupted backup on RBD, the next one stops the writes of every node for 30 s.
 
 The first `interlock backup -` gets SIGINT while it copies, and a second backup follows. Each node

@@ -1,4 +1,4 @@
-# case: RBD-4
+# case: RBD-4 @exclusive
 """C5, C7, A1: on RBD, `backup` takes the data's size from its own file, and omits the rest.
 
 The disk grows from 16 to 32 MiB as docs/reference/ceph.md describes: `rbd resize`, a higher

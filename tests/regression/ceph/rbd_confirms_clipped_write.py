@@ -1,4 +1,4 @@
-# case: RBD-6
+# case: RBD-6 @exclusive
 """A durable write across the end of a shrunk RBD image is confirmed, and stored only in part.
 
 `rbd resize --allow-shrink` removes the second half of the data beside a running node. A client

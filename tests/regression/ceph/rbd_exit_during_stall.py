@@ -1,4 +1,4 @@
-# case: RBD-7
+# case: RBD-7 @exclusive
 """A process that calls exit() while its embedded node waits for Ceph gets SIGSEGV.
 
 All OSDs are paused, or are killed, before its writes. It has an exit handler of its own that takes

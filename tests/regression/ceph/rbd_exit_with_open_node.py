@@ -1,4 +1,4 @@
-# case: RBD-7 @race
+# case: RBD-7 @race @exclusive
 """API-28 on RBD: a process that calls exit() while its embedded node is open gets SIGSEGV.
 
 The process exits 0 to 60 ms after it has submitted disk writes, and has an exit handler of its own

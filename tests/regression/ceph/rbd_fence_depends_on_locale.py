@@ -1,5 +1,5 @@
-# case: RBD-1
-# case: RBD-1 --late-write
+# case: RBD-1 @exclusive
+# case: RBD-1 --late-write @exclusive
 """C3, promises 1 and 2: the fence on Ceph fails if an embedding process has a global C++ locale.
 
 An application calls std::locale::global(std::locale("")) under en_US.UTF-8, and embeds node 1.

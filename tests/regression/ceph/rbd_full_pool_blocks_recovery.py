@@ -1,4 +1,4 @@
-# case: RBD-8
+# case: RBD-8 @exclusive
 """C2, C3, F4: on a full pool, the start of a new node blocks every later recovery.
 
 The pool is filled by lowering full_ratio. Node 2, which has never run, starts, cannot register as a

@@ -1,4 +1,4 @@
-# case: RBD-10 @race
+# case: RBD-10 @race @exclusive
 """C6: a restore on RBD that is interrupted after it has founded the voters cannot be repeated.
 
 The procedure is that of docs/reference/ceph.md, with a running node and so without

@@ -1,4 +1,4 @@
-# case: RBD-9 @race
+# case: RBD-9 @race @exclusive
 """On Ceph, a `backup` that follows an interrupted one stops the writes of every node.
 
 A backup to a pipe gets SIGINT, as from Ctrl-C, and the operator repeats the command at once.

@@ -1,4 +1,4 @@
-# case: RBD-11
+# case: RBD-11 @exclusive
 """C6: each cycle of `backup` and `restore` on RBD doubles the epoch, until restores are refused.
 
 A restore should skip about 20,000 of the 67 million epochs. Expected: none of 5 restores skips more

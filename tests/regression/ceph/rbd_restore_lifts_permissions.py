@@ -1,4 +1,4 @@
-# case: DISK-135
+# case: DISK-135 @exclusive
 """On Ceph, a restore with no node running brings back the permissions of the backup.
 
 The operator takes a backup, and then removes every user from `default`. The nodes stop, and the

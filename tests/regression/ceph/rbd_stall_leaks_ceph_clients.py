@@ -1,4 +1,4 @@
-# case: RBD-13
+# case: RBD-13 @exclusive
 """P2, C2: a node that rejoins while the OSDs stall leaks one Ceph client with each attempt.
 
 Node 1 is paused until it is evicted, and resumes while all OSDs are paused. Each attempt to open

@@ -1,4 +1,4 @@
-# case: DISK-105
+# case: DISK-105 @exclusive
 """`migrate` takes an image although a node on another host may have seen a newer one.
 
 The address of node 1 has no route in the script's network namespace.

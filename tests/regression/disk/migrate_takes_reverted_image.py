@@ -1,4 +1,4 @@
-# case: DISK-105
+# case: DISK-105 @exclusive
 """`migrate` moves an image that the nodes refuse as older, and the nodes then accept it.
 
 The disk's host is reverted to a snapshot (disk.img and disk.state) after step 3 of "Migrate from an

@@ -1,4 +1,4 @@
-# case: DISK-123
+# case: DISK-123 @exclusive
 """`accept-image` of a migrated image file issues fencing tokens that the Ceph cluster has used.
 
 A cluster is migrated to Ceph, where the runbook "Recover from the loss of two state files" runs

@@ -1,5 +1,5 @@
 # case: DISK-115
-# case: DISK-115 --rbd
+# case: DISK-115 --rbd @exclusive
 """D17: with `local` or `rbd`, prepared transactions cannot end while the storage is full.
 
 Transactions are prepared and left as orphans. Then the storage fills up, and PREPARED.END ends them

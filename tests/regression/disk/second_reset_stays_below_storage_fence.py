@@ -1,5 +1,5 @@
 # case: DISK-132
-# case: DISK-132 --rbd
+# case: DISK-132 --rbd @exclusive
 """After a second `reset-voters` with a lower epoch, the storage fences every new incarnation.
 
 The nodes are stopped. The operator resets the voters with a too high `--highest-token`, deletes the

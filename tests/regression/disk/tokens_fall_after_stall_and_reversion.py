@@ -1,4 +1,4 @@
-# case: DISK-112
+# case: DISK-112 @exclusive
 """Fencing tokens fall if the voters are reverted by epochs that began during a stall of Ceph.
 
 Ceph pauses, and the voters' files are saved. Node 1 is drained and undrained, so that new epochs
