@@ -14,7 +14,7 @@ thread_local DeferredUnmapper* current_unmapper = nullptr;
 
 }  // namespace
 
-void* allocate_block(std::size_t size, bool is_mapped) {
+[[gnu::noinline]] void* allocate_block(std::size_t size, bool is_mapped) {
   if (!is_mapped) {
     return ::operator new(size);
   }
@@ -25,7 +25,7 @@ void* allocate_block(std::size_t size, bool is_mapped) {
   return pages;
 }
 
-void free_block(void* block, std::size_t size, bool is_mapped) try {
+[[gnu::noinline]] void free_block(void* block, std::size_t size, bool is_mapped) try {
   if (!is_mapped) {
     ::operator delete(block);
   } else if (current_unmapper != nullptr) {

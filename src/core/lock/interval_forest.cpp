@@ -153,7 +153,8 @@ IntervalForest::Slot IntervalForest::summarize_node(PoolIndex index) const {
   return summary;
 }
 
-void IntervalForest::insert_record(Tree& tree, PoolIndex record, std::uint64_t rank) {
+[[gnu::noinline]] void IntervalForest::insert_record(Tree& tree, PoolIndex record,
+                                                     std::uint64_t rank) {
   const Slot leaf_slot = make_leaf_slot(tree, record, rank);
   if (tree == 0) {
     tree = nodes_.allocate();
@@ -245,7 +246,7 @@ PoolIndex IntervalForest::insert_below(PoolIndex index, const Slot& leaf_slot) {
   return sibling_index;
 }
 
-void IntervalForest::erase_record(Tree& tree, PoolIndex record) {
+[[gnu::noinline]] void IntervalForest::erase_record(Tree& tree, PoolIndex record) {
   erase_below(tree, make_leaf_slot(tree, record, 0));
   while (tree != 0 && (nodes_[tree].slot_count == 0 ||
                        (nodes_[tree].slot_count == 1 && nodes_[tree].slots.front().child != 0))) {

@@ -9,13 +9,13 @@ void RangeQueues::set_range(PoolIndex queue, PoolIndex lock, RangeView range) {
   ++queues_[queue].range_lock_count;
 }
 
-void RangeQueues::add_holder(PoolIndex queue, PoolIndex lock) {
+[[gnu::noinline]] void RangeQueues::add_holder(PoolIndex queue, PoolIndex lock) {
   if (const std::optional<Mode> mode = locks_[lock].held_mode) {
     forest_.insert_record(get_tree(queue, 0, *mode), lock);
   }
 }
 
-void RangeQueues::remove_holder(PoolIndex queue, PoolIndex lock) {
+[[gnu::noinline]] void RangeQueues::remove_holder(PoolIndex queue, PoolIndex lock) {
   if (const std::optional<Mode> mode = locks_[lock].held_mode) {
     forest_.erase_record(get_tree(queue, holder_partitions_.exchange_element(lock, 0), *mode),
                          lock);
@@ -41,7 +41,7 @@ bool RangeQueues::is_overtaking_conversion(PoolIndex lock) const {
          !pending.request.has_flag(kBehindWrites);
 }
 
-void RangeQueues::add_request(PoolIndex queue, PoolIndex lock) {
+[[gnu::noinline]] void RangeQueues::add_request(PoolIndex queue, PoolIndex lock) {
   const PendingRequest& pending = get_request(lock);
   watches_[get_or_create_watch(lock)].conversion_sequence = 0;
   forest_.insert_record(get_request_tree(queue, lock), lock,
@@ -53,7 +53,7 @@ void RangeQueues::add_request(PoolIndex queue, PoolIndex lock) {
   wake_request(queue, lock);
 }
 
-void RangeQueues::remove_request(PoolIndex queue, PoolIndex lock) {
+[[gnu::noinline]] void RangeQueues::remove_request(PoolIndex queue, PoolIndex lock) {
   forest_.erase_record(get_request_tree(queue, lock), lock);
   if (is_overtaking_conversion(lock)) {
     forest_.erase_record(queues_[queue].overtaking_conversions, lock);

@@ -14,11 +14,12 @@ void validate_shards(const std::vector<ShardId>& shards) {
 }  // namespace
 
 WitnessRecordSet& WitnessTable::get_record_set(MemberId master) {
-  std::unique_ptr<WitnessRecordSet>& record_set = record_sets_[get_node(master)];
-  if (!record_set) {
-    record_set = std::make_unique<WitnessRecordSet>(master);
-  }
-  return *record_set;
+  const std::unique_ptr<WitnessRecordSet>& record_set = record_sets_[get_node(master)];
+  return record_set ? *record_set : create_record_set(master);
+}
+
+[[gnu::noinline]] WitnessRecordSet& WitnessTable::create_record_set(MemberId master) {
+  return *(record_sets_[get_node(master)] = std::make_unique<WitnessRecordSet>(master));
 }
 
 void WitnessTable::handle_message(MemberId sender, const WitnessRecordMessage& message) {

@@ -59,6 +59,7 @@ class WitnessTable {
 
  private:
   WitnessRecordSet& get_record_set(MemberId master);
+  WitnessRecordSet& create_record_set(MemberId master);
 
   NodeContext& context_;
   const ReportTable& reports_;
