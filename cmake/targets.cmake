@@ -39,7 +39,6 @@ function(interlock_add_subcommand_program name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "SOURCES;LIBRARIES")
   add_executable(interlock-${name} ${argument_SOURCES})
   target_link_libraries(interlock-${name} PRIVATE interlock_command_line ${argument_LIBRARIES})
-  add_dependencies(interlock-${name} interlock_cli)
   interlock_optimize_at_link_time(interlock-${name})
 endfunction()
 

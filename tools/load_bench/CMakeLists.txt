@@ -6,5 +6,4 @@ add_executable(load_benchmark controller.cpp main.cpp worker.cpp ../bench/proces
 target_include_directories(load_benchmark PRIVATE ..)
 target_link_libraries(load_benchmark PRIVATE interlock_cluster interlock_runtime CLI11::CLI11
                                              nlohmann_json::nlohmann_json)
-add_dependencies(load_benchmark interlock_cli)
 interlock_optimize_at_link_time(load_benchmark)
