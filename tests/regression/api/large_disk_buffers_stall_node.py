@@ -1,4 +1,4 @@
-# case: API-109 @race
+# case: API-109 @race @exclusive
 """The node frees an attached process's disk buffers on its engine thread, and stalls all sessions.
 
 An attached process submits 128 reads of 16 MiB, and is killed. The reads share the disk in turns,

@@ -1,4 +1,4 @@
-# case: SOCK-3
+# case: SOCK-3 @exclusive
 """A repeat after a pause of the node below 500 ms runs, although it hides a loss of locks.
 
 redis-rb has a read timeout of 0.25 s. It holds PR on a seat and reads that it is free, while

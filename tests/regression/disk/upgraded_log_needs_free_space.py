@@ -1,4 +1,4 @@
-# case: DISK-134 @exclusive
+# case: DISK-134
 """A lock log of 0.5.0 accepts no release on a full storage once the keeper is upgraded.
 
 INTERLOCK_PREVIOUS_RELEASE is a built 0.4.0 or 0.5.0. Its nodes prepare three transactions, the

@@ -1,4 +1,4 @@
-# case: DISK-114
+# case: DISK-114 @exclusive
 """`status` is healthy before the nodes know a voter's new address, so the next step ends leases.
 
 The three voters move to new addresses, one after another, each by "Replace a voter" in

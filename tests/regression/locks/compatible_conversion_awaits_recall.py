@@ -1,4 +1,4 @@
-# case: LOCK-7
+# case: LOCK-7 @exclusive
 """A conversion that conflicts with nothing waits for the eviction of a paused node.
 
 Node 0 masters a table. Node 1 has a delegation for PR on it, and is paused. Node 2 requests CW,

@@ -1,4 +1,4 @@
-# case: LOCK-3 @race
+# case: LOCK-3 @race @exclusive
 """A value block is valid and stale after the crash of a PW holder that had granted directly.
 
 Node 0 masters the name, node 1 holds it in EX, and node 2 waits for CR. Node 0's links to both then

@@ -1,4 +1,4 @@
-# case: LOCK-13
+# case: LOCK-13 @exclusive
 """One paused node delays a conversion that is compatible with every held mode.
 
 Node 0 masters the name. Node 1 holds PR, and another of its connections waits for EX, so the

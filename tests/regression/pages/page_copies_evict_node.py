@@ -1,4 +1,4 @@
-# case: PAGE-14 @race
+# case: PAGE-14 @race @exclusive
 """One release that grants many requests with a page buffer stalls their node, or gets it evicted.
 
 Each of PROCESS_COUNT processes of node 1 has REQUEST_COUNT requests for PR with grant_data, which

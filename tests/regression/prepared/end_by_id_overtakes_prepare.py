@@ -1,5 +1,5 @@
-# case: PREP-11 @race
-# case: PREP-11 --no-fault @race
+# case: PREP-11 @race @exclusive
+# case: PREP-11 --no-fault @race @exclusive
 """An end by ID reports an unknown ID, and the prepare that preceded it takes effect afterwards.
 
 The link between node 1 and the keeper, node 0, holds its packets for 250 ms. A client of node 1
