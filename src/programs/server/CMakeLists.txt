@@ -10,9 +10,11 @@ interlock_add_component(server
           lock_commands.cpp lock_losses.cpp lock_owners.cpp lock_service.cpp
           lock_set.cpp node_joiner.cpp node_server.cpp page_commands.cpp pending_reply.cpp
           prepared_commands.cpp query_commands.cpp
-          server_lockspaces.cpp transaction_commands.cpp
+          server_lockspaces.cpp socket_path_monitor.cpp transaction_commands.cpp
   LIBRARIES interlock_resp interlock_posix interlock_runtime Threads::Threads)
 interlock_add_test(client_lock_table SOURCES client_lock_table_test.cpp LIBRARIES interlock_server)
 interlock_add_test(lock_losses SOURCES lock_losses_test.cpp LIBRARIES interlock_server)
 interlock_add_test(io_thread_pool SOURCES io_thread_pool_test.cpp LIBRARIES interlock_server)
+interlock_add_test(socket_path_monitor SOURCES socket_path_monitor_test.cpp
+                   LIBRARIES interlock_server)
 target_compile_definitions(interlock_server PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")

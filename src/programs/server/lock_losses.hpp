@@ -26,8 +26,8 @@ MonotonicTime read_process_start_time(std::uint32_t process_id);
 // All times are of the boot clock. Not thread-safe.
 class LockLosses {
  public:
-  // The node has taken over the socket's path.
-  void record_restart(MonotonicTime now) { restart_time_ = now; }
+  // No earlier run of the node has served a process that started after `time`.
+  void record_restart(MonotonicTime time) { restart_time_ = time; }
   // `connection` has ended after a lock or disk command. It may be recorded more than once.
   void record_loss(std::uint32_t process_id, ConnectionId connection, MonotonicTime now);
   // `start_time` tells the process from an earlier one with its ID.

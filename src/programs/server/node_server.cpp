@@ -26,6 +26,7 @@
 #include "runtime/socket_listener.hpp"
 #include "server/connection_set.hpp"
 #include "server/node_joiner.hpp"
+#include "server/socket_path_monitor.hpp"
 
 namespace interlock::server {
 namespace {
@@ -243,7 +244,8 @@ class NodeServer {
     detail::SocketListener& listener = listener_.emplace();
     // The previous incarnation has departed, so it grants nothing to a process that starts later.
     // One that has waited for the socket must get a start time above this one.
-    state_.lock_losses.record_restart(posix::read_boot_clock());
+    state_.lock_losses.record_restart(
+        socket_path_monitor_.take_unused_since_time().value_or(posix::read_boot_clock()));
     std::this_thread::sleep_for(get_start_time_resolution());
     INTERLOCK_RETURN_IF_ERROR(listener.publish_pid_file(options_.pid_file));
     INTERLOCK_RETURN_IF_ERROR(listener.publish_socket(options_.socket_file, options_.sessions));
@@ -311,6 +313,7 @@ class NodeServer {
   DeferredUnmapper unmapper_;    // For the buffers of long replies.
   ServerState state_;
   ConnectionSet connections_;
+  SocketPathMonitor socket_path_monitor_{options_.socket_file};
   std::optional<NodeJoiner> joiner_;
   std::optional<detail::SocketListener> listener_;
   std::array<Event, 1024> events_;
