@@ -310,3 +310,45 @@ def test_idle_transaction_timeout_is_refused(create_cluster):
     configure_agents(cluster, "./agent")
     result = run_interlock("node", "--id", 0, "--config", cluster.config_file)
     assert result.returncode == 2 and "idle_transaction_timeout_ms must be 0" in result.stderr
+
+
+def move_node_to_other_host(cluster, holder):
+    """Stops node 2, and starts it at 127.0.0.3 with its options unchanged."""
+    holder.kill()
+    holder.wait()
+    cluster.wait_for_pending_requests(0, 0)
+    assert cluster.stop_node(2) == 0
+    head, tail = cluster.config_file.read_text().split("id = 2\n")
+    cluster.config_file.write_text(
+        head + "id = 2\n" + re.sub(r'address = "[^:]*', 'address = "127.0.0.3', tail, count=1))
+    cluster.spawn_node(2)
+    wait_for_log(cluster, 2, "still selects the node's previous host")
+    assert "2" not in str(cluster.get_info(0)["member_ids"])
+
+
+def test_moved_node_joins_once_its_unchanged_options_are_confirmed(start_with_holder):
+    cluster, holder, _ = start_with_holder()
+    move_node_to_other_host(cluster, holder)
+    assert "`# host=127.0.0.3`" in cluster.read_log("node-2")
+    options_file = cluster.directory / "2.fence"
+    options = options_file.read_text()
+    options_file.write_text(options + "\n# host=127.0.0.3\n")
+    wait_for_join(cluster)
+    options_file.write_text(options)  # The other hosts need no confirmation.
+    cluster.stop_node(2, signal.SIGKILL)
+    wait_until(lambda: read_power(cluster, 2) == "off", "the host is fenced")
+
+
+def test_member_with_options_of_previous_host_runs_no_agent(start_with_holder):
+    cluster, holder, _ = start_with_holder()
+    move_node_to_other_host(cluster, holder)
+    options_file = cluster.directory / "2.fence"
+    options = options_file.read_text()
+    options_file.write_text(options.replace("2.power", "3.power"))
+    wait_for_join(cluster)
+    options_file.write_text(options.replace(PASSWORD, "rotated"))
+    cluster.stop_node(2, signal.SIGKILL)
+    wait_for_fence_problem(cluster, "still selects the node's previous host")
+    assert not read_attempts(cluster)
+    options_file.write_text(options.replace("2.power", "3.power"))
+    wait_until(lambda: read_power(cluster, 3) == "off", "the new host is fenced")

@@ -8,7 +8,7 @@
 
 **Fix.** An attempt reads the options only while the configuration file gives the node the incarnation's address. Otherwise it uses those that it read for that address, or does not start.
 Freezing the options at the eviction was rejected, since an operator must be able to correct a password.
-The second case is fixed in the runbook alone: the options are the agent's own, and equal ones can be right for two hosts, as with `fence_scsi`.
+For the second case, the runbook has a step, and [OPS-120](ops-120-stale-fence-options.md) refuses its omission.
 
 **Cost.** A fence of an incarnation whose address no member's file has needs `confirm-fence`. That includes a record that was restored from another cluster.
 

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include "membership/node_history.hpp"
+
 namespace interlock {
 
 std::string describe_agent_outcome(std::uint32_t outcome) {
@@ -16,6 +18,8 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
     case kAgentHostChanged:
       return "was not started, since the configuration file is invalid or gives the node another "
              "address, so its options may name a new host";
+    case kAgentOptionsStale:
+      return "was not started, since its fence_options_file still selects the node's previous host";
     default:
       return fmt::format("exited with status {}", outcome);
   }
@@ -23,6 +27,23 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
 
 std::uint64_t hash_address(std::string_view address) {
   return XXH3_64bits(address.data(), address.size());
+}
+
+FenceTarget make_fence_target(const MembershipRecord& record, const MembershipConfig& config,
+                              std::uint64_t options_digest) {
+  FenceTarget target = get_fence_target(record, config.node);
+  const std::uint64_t host_hash = hash_address(config.address.substr(0, config.address.rfind(':')));
+  if (target.host_hash != host_hash) {
+    target = {.host_hash = host_hash, .former_options_digest = target.options_digest};
+  }
+  if (options_digest != 0) {
+    target.options_digest = options_digest;
+  }
+  // The driver has accepted these options, so the operator has confirmed them for this host.
+  if (target.former_options_digest == options_digest) {
+    target.former_options_digest = 0;
+  }
+  return target;
 }
 
 bool is_host_fence_pending(const MembershipRecord& record, NodeId node) {

@@ -14,6 +14,7 @@ inline constexpr std::uint32_t kAgentTimeout = 256;
 inline constexpr std::uint32_t kAgentNotStarted = 257;
 inline constexpr std::uint32_t kAgentAbandoned = 258;
 inline constexpr std::uint32_t kAgentHostChanged = 259;
+inline constexpr std::uint32_t kAgentOptionsStale = 260;
 
 // Asks the driver to run the fence agent of `node`: to unfence it if it is the local node, and
 // otherwise to fence it.
@@ -21,6 +22,9 @@ struct AgentRequest {
   NodeId node = 0;
   MonotonicTime deadline;
   std::uint64_t address_hash = 0;  // Of the incarnation to fence.
+  // Unless it is 0, options with this digest select the node's previous host. The driver uses them
+  // only if they have the operator's confirmation for the present one.
+  std::uint64_t former_options_digest = 0;
 };
 
 // Reported once no process of the attempt can run any more.
@@ -28,11 +32,16 @@ struct AgentResult {
   NodeId node = 0;
   std::uint32_t outcome = 0;  // 0 for success.
   std::string error;
+  std::uint64_t options_digest = 0;  // Of a successful unfencing. See FenceTarget.
 };
 
 // Completes "the agent ...".
 std::string describe_agent_outcome(std::uint32_t outcome);
 std::uint64_t hash_address(std::string_view address);
+// Returns the fence target of the node of `config`, once it has joined `record` with options of
+// `options_digest`.
+FenceTarget make_fence_target(const MembershipRecord& record, const MembershipConfig& config,
+                              std::uint64_t options_digest);
 
 // Returns null if the newest incarnation of `node` had no fence agent, or left with no write lock.
 template <typename Record>

@@ -31,7 +31,9 @@ class HostFenceTest : public MembershipTest {
     const Duration limit = std::max(request.deadline - cluster_.get_local_time(process), 0ns);
     const Duration duration = is_unfencing ? cluster_.draw_duration(100ms) : agent_duration_;
     const bool fails = !is_unfencing && (failing_runners_ & get_node_bit(process.config.node)) != 0;
-    const AgentResult result{request.node, duration >= limit ? kAgentTimeout : (fails ? 1 : 0)};
+    const AgentResult result{request.node, duration >= limit ? kAgentTimeout : (fails ? 1 : 0), "",
+                             options_digest_};
+    last_request_ = request;
     cluster_.schedule(std::min(duration, limit), [this, &process, result, is_unfencing] {
       if (result.outcome == 0 && is_unfencing) {
         unfenced_nodes_ |= get_node_bit(result.node);
@@ -79,7 +81,20 @@ class HostFenceTest : public MembershipTest {
     });
   }
 
+  // Returns the former_options_digest of the unfencing.
+  std::uint64_t restart_at_address(NodeId node, std::string address) {
+    cluster_.leave_nodes(get_node_bit(node));
+    expect_stable_members(kNodes & ~get_node_bit(node), 0);
+    MembershipConfig config = cluster_.make_config(node);
+    config.address = std::move(address);
+    cluster_.start_process(config);
+    expect_members_within(kNodes, 2s);
+    return last_request_.former_options_digest;
+  }
+
   Duration agent_duration_ = 200ms;
+  std::uint64_t options_digest_ = 1;
+  AgentRequest last_request_;
   NodeMask failing_runners_ = 0;
   NodeMask unfenced_nodes_ = 0;
   std::set<MemberId> ended_members_;  // Their processes have ended, or cannot write.
@@ -114,6 +129,39 @@ TEST_P(HostFenceTest, RunsNoAgentAfterLeaveWithoutWriteLock) {
   cluster_.leave_nodes(0x8);
   expect_stable_members(0x7, 0);
   EXPECT_EQ(unfenced_nodes_, kNodes);
+}
+
+TEST_P(HostFenceTest, NamesOptionsOfFormerHostToUnfencingAndFence) {
+  EXPECT_EQ(restart_at_address(3, "host-3:7001"), 0);
+  options_digest_ = 2;
+  EXPECT_EQ(restart_at_address(3, "other:7001"), 1);
+  EXPECT_EQ(restart_at_address(3, "other:7001"), 1);
+  last_request_ = {};
+  cluster_.kill_nodes(0x8);
+  expect_members_within(0x7, 4s);
+  EXPECT_EQ(last_request_.former_options_digest, 1);
+}
+
+TEST_P(HostFenceTest, FencesWithFormerOptionsThatUnfencingHasAccepted) {
+  EXPECT_EQ(restart_at_address(3, "other:7000"), 1);
+  cluster_.kill_nodes(0x8);
+  expect_members_within(0x7, 4s);
+  EXPECT_EQ(last_request_.former_options_digest, 0);
+}
+
+TEST_P(HostFenceTest, StoresFenceTargetOnlyOnceProtocolVersionHasIt) {
+  cluster_.change_record([](MembershipRecord& record) {
+    record.protocol_version = kFenceTargetProtocolVersion - 1;
+    record.node_histories.clear();
+  });
+  cluster_.run_for(1s);
+  EXPECT_EQ(restart_at_address(3, "other:7000"), 0);
+  EXPECT_TRUE(cluster_.get_record().node_histories.empty());
+  cluster_.change_record([](auto& record) {
+    EXPECT_TRUE(raise_protocol_version(record, kFenceTargetProtocolVersion));
+  });
+  cluster_.run_for(1s);
+  EXPECT_EQ(restart_at_address(3, "third:7000"), 1);
 }
 
 TEST_P(HostFenceTest, DelaysRejoinUntilAbandonedAgentHasEnded) {

@@ -15,6 +15,7 @@
 namespace interlock {
 
 inline constexpr std::uint32_t kRecordFormatVersion = 2;
+inline constexpr std::uint32_t kFenceTargetProtocolVersion = 9;
 inline constexpr std::size_t kMaxRecordTextSize = 300;  // A cluster ID or an address.
 inline constexpr std::size_t kMaxEventCount = 256;
 // With this many departures that need recovery, new members are provisional.
@@ -56,6 +57,16 @@ struct MemberEntry {
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }
 };
 
+// The host of the newest incarnation of a node with a fence agent. See host_fence.hpp.
+struct FenceTarget {
+  std::uint64_t host_hash = 0;  // Of the address without its port.
+  // Digests of the agent's options that select a host. 0 stands for unknown.
+  std::uint64_t options_digest = 0;
+  std::uint64_t former_options_digest = 0;  // Those of the node's previous host.
+
+  bool operator==(const FenceTarget&) const = default;
+};
+
 // See node_history.hpp.
 struct NodeHistory {
   static constexpr std::size_t kRequiredFieldCount = 6;
@@ -67,6 +78,7 @@ struct NodeHistory {
   std::uint8_t promotion_level = 0;
   std::optional<WallTime> promotion_time;  // Absent if a demotion has followed.
   bool retired_flag = false;               // As in MemberEntry.
+  AddedField<9, FenceTarget> fence_target;
   UnknownFields unknown_fields;
 };
 

@@ -6,6 +6,7 @@
 
 #include "membership/event_text.hpp"
 #include "membership/lease.hpp"
+#include "membership/node_history.hpp"
 
 namespace interlock {
 
@@ -14,7 +15,10 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
                                                            bool has_running_member) {
   const HostFence* const entry = find_host_fence(record, config_.node);
   const HostFence fence = entry != nullptr ? *entry : HostFence{.state = HostFenceState::fenced};
-  const FenceVersion version{fence.member, fence.attempt_count, fence.runner};
+  const std::uint64_t former_options_digest =
+      make_fence_target(record, config_, /*options_digest=*/0).former_options_digest;
+  const FenceVersion version{fence.member, fence.attempt_count, fence.runner,
+                             former_options_digest};
   if (std::exchange(version_, version) != version) {
     version_time_ = now;
   }
@@ -28,7 +32,9 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
     next_request_time_ = kNever;
     requested_version_ = version_;
     unfence_wait_ = config_.fence_agent_timeouts.at(config_.node);
-    requests_.push_back({config_.node, now + config_.fence_agent_timeouts.at(config_.node)});
+    requests_.push_back({.node = config_.node,
+                         .deadline = now + unfence_wait_,
+                         .former_options_digest = former_options_digest});
   }
   return last_error_.empty() ? "waiting for the fence agent to unfence this host" : last_error_;
 }
@@ -36,7 +42,17 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
 void UnfencePolicy::record_result(MonotonicTime now, const AgentResult& result) {
   next_request_time_ = now + kAgentRetryInterval;
   last_error_ = result.error;
+  options_digest_ = result.options_digest;
   unfenced_version_ = result.outcome == 0 ? std::optional(requested_version_) : std::nullopt;
+}
+
+std::optional<FenceTarget> UnfencePolicy::find_new_fence_target(
+    const MembershipRecord& record) const {
+  if (!has_agent() || record.protocol_version < kFenceTargetProtocolVersion) {
+    return std::nullopt;
+  }
+  const FenceTarget target = make_fence_target(record, config_, options_digest_);
+  return target != get_fence_target(record, config_.node) ? std::optional(target) : std::nullopt;
 }
 
 std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,

@@ -18,12 +18,15 @@ class UnfencePolicy {
   std::optional<std::string> find_wait_reason(MonotonicTime now, const MembershipRecord& record,
                                               bool has_running_member);
   void record_result(MonotonicTime now, const AgentResult& result);
+  // Returns what `record` must store about this node from its join on, or nothing if it has that
+  // or its protocol version has no fence targets.
+  std::optional<FenceTarget> find_new_fence_target(const MembershipRecord& record) const;
   // See JoinPolicy::get_required_duration().
   Duration get_required_duration() const { return fence_wait_ + unfence_wait_; }
 
  private:
-  // Changes whenever an attempt to fence this node starts or ends.
-  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId>;
+  // Changes whenever an attempt to fence this node starts or ends, and with former_options_digest.
+  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId, std::uint64_t>;
 
   std::optional<std::string> find_fence_wait(MonotonicTime now, const MembershipRecord& record,
                                              const HostFence& fence, bool has_running_member);
@@ -38,6 +41,7 @@ class UnfencePolicy {
   std::optional<FenceVersion> unfenced_version_;
   MonotonicTime next_request_time_ = MonotonicTime::min();  // kNever during a request.
   std::string last_error_;
+  std::uint64_t options_digest_ = 0;  // Of the last unfencing.
   Duration fence_wait_{};
   Duration unfence_wait_{};
 };

@@ -6,12 +6,30 @@
 #include "base/text.hpp"
 #include "config/config_schema.hpp"
 #include "fencing/agent_process.hpp"
+#include "fencing/target_options.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::fencing {
 namespace {
 
 constexpr std::size_t kMaxNamedProcessCount = 8;
+
+bool selects_former_host(const AgentInvocation& invocation, const AgentRequest& request) {
+  return request.former_options_digest != 0 &&
+         hash_target_options(invocation.options) == request.former_options_digest &&
+         !has_host_confirmation(invocation.options, invocation.host);
+}
+
+// Returns nothing if the unfencing of `node` needs no options, and they are unreadable.
+std::optional<AgentInvocation> load_own_invocation(const NodeConfig& node,
+                                                   const AgentRequest& request) try {
+  return load_invocation(node);
+} catch (const std::exception&) {
+  if (node.fence_action != FenceAction::reboot || request.former_options_digest != 0) {
+    throw;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -75,18 +93,27 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) {
     if (std::string error = describe_old_processes(); !error.empty()) {
       return {node.id, kAgentNotStarted, std::move(error)};
     }
-    if (node.fence_action == FenceAction::reboot) {
-      return {node.id};
-    }
   }
   std::string attempt =
       fmt::format("{} for node {}", escape_bytes(node.fence_agent.native()), node.id);
   std::uint32_t outcome = kAgentHostChanged;
   std::string cause;
+  std::uint64_t options_digest = 0;
   try {
-    if (const std::optional<AgentInvocation> invocation =
-            is_unfencing ? load_invocation(node)
-                         : selector_.select_agent(node.id, request.address_hash)) {
+    const std::optional<AgentInvocation> invocation =
+        is_unfencing ? load_own_invocation(node, request)
+                     : selector_.select_agent(node.id, request.address_hash);
+    options_digest = invocation ? hash_target_options(invocation->options) : 0;
+    if (invocation && selects_former_host(*invocation, request)) {
+      outcome = kAgentOptionsStale;
+      cause = fmt::format(
+          ": point {} at {} on every host. If its options are right for both hosts, add the line "
+          "`{}`",
+          escape_bytes(node.fence_options_file.native()), escape_bytes(invocation->host),
+          escape_bytes(format_host_confirmation(invocation->host)));
+    } else if (is_unfencing && node.fence_action == FenceAction::reboot) {
+      return {.node = node.id, .options_digest = options_digest};
+    } else if (invocation) {
       const std::string_view action =
           is_unfencing ? "on" : kFenceActionNames.at(static_cast<std::size_t>(invocation->action));
       attempt = fmt::format("{} with action={} for node {}",
@@ -100,7 +127,7 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) {
   if (outcome == 0) {
     selector_.forget_selection(node.id);
     logger_.info("{} succeeded", attempt);
-    return {node.id};
+    return {.node = node.id, .options_digest = options_digest};
   }
   return {node.id, outcome,
           fmt::format("{} {}, and is retried{}", attempt, describe_agent_outcome(outcome), cause)};

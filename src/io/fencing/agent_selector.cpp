@@ -13,7 +13,7 @@ std::uint64_t hash_node_address(const NodeConfig& node) {
 }  // namespace
 
 AgentInvocation load_invocation(const NodeConfig& node) {
-  return {node.fence_agent, node.fence_action, load_agent_options(node)};
+  return {node.fence_agent, node.fence_action, load_agent_options(node), node.address.host};
 }
 
 AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {

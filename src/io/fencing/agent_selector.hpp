@@ -12,6 +12,7 @@ struct AgentInvocation {
   std::filesystem::path agent;
   FenceAction action{};
   std::string options;
+  std::string host;  // Of the node's address.
 };
 
 // Throws as load_agent_options().
