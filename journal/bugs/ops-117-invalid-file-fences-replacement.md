@@ -7,7 +7,7 @@ The selector took an unusable file, or a missing entry, for an unchanged address
 **Invariant:** options are read only between two reads of the file that both give the node the incarnation's address. Otherwise those of an earlier attempt are used, or the current ones if they have not changed since the node's join.
 
 The first fix used the options of the start themselves. A second model-run test moved a node to another host under its old address, and those options rebooted the former host. Now they are only compared.
-It also found that a node which rejoins beside an invalid file has nothing to compare with: [OPS-121](ops-121-rejoin-beside-invalid-file.md).
+It also found that a node which rejoins beside an invalid file had nothing to compare with: [OPS-121](ops-121-rejoin-beside-invalid-file.md).
 
 Cost: two reads of the file for each node at a start, and the options stay in memory. A corrected password takes effect only while the file is valid and has the node.
 

@@ -1,5 +1,8 @@
 #include "fencing/agent_selector.hpp"
 
+#include <map>
+#include <mutex>
+
 #include "config/agent_options.hpp"
 #include "membership/host_fence.hpp"
 
@@ -8,6 +11,23 @@ namespace {
 
 std::uint64_t hash_node_address(const NodeConfig& node) {
   return hash_address(format_address(node.address));
+}
+
+// Stores `options` for the address of `node`, unless they are absent. Returns those that this
+// process has stored last. They outlast an incarnation, since the file may be invalid at a rejoin.
+std::optional<std::string> update_verified_options(const ClusterConfig& config,
+                                                   const NodeConfig& node,
+                                                   std::optional<std::string> options) {
+  using Key = std::tuple<std::string, std::filesystem::path, std::uint64_t>;
+  static std::mutex mutex;
+  // Never destroyed, because a Node may outlive static destruction.
+  static auto& entries = *new std::map<Key, std::optional<std::string>>();
+  const std::lock_guard lock(mutex);
+  auto& entry = entries[{config.cluster_id, node.fence_options_file, hash_node_address(node)}];
+  if (options) {
+    entry = std::move(options);
+  }
+  return entry;
 }
 
 }  // namespace
@@ -21,13 +41,15 @@ AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {
     if (node.fence_agent.empty()) {
       continue;
     }
+    std::optional<std::string> options;
     try {
       if (const auto invocation = load_verified_invocation(node.id, hash_node_address(node))) {
-        initial_options_.at(node.id) = invocation->options;
+        options = invocation->options;
       }
     } catch (const std::exception&) {
-      initial_options_.at(node.id).reset();  // An attempt reads them again, and reports the error.
+      options.reset();  // An attempt reads them again, and reports the error.
     }
+    initial_options_.at(node.id) = update_verified_options(config, node, std::move(options));
   }
 }
 

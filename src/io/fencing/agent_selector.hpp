@@ -29,7 +29,8 @@ class AgentSelector {
 
   // Reads the options only if the file shows that `node` has an agent and `address_hash`.
   // Otherwise returns those of an earlier call for that address, or those that have not changed
-  // since the construction, or nothing. Throws as load_agent_options().
+  // since a selector of this process last read them at its construction, or nothing. Throws as
+  // load_agent_options().
   std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
   // The fence of `node` has succeeded, so its next one may be of another host.
   void forget_selection(NodeId node) { selections_.at(node) = {}; }
