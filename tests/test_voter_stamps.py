@@ -277,3 +277,64 @@ def test_reset_refuses_settings_that_are_older_than_a_stamp():
         cluster.run_operator(*arguments, "--accept-lost-settings")
         cluster.start_node(0)
         assert exchange_data(cluster.connect(0), b"two")[0] == b"one"
+
+
+def set_default_disk_access(cluster, access, status=0):
+    return cluster.run_operator("lockspace", "set", "default", "--disk-access", access,
+                                status=status)
+
+
+def verify_read_only_after_reset(cluster):
+    revert_voters(cluster, [b""] * len(VOTER_IDS))
+    cluster.run_operator("reset-voters", "--highest-token", 0)
+    cluster.start_node(0)
+    client = cluster.connect(0)
+    client.acquire_lock("row", "EX")
+    assert get_error_code(client.run_command("DISK.WRITE", 0, b"one", "row")) == "NOPERM"
+
+
+def test_reset_keeps_the_last_change_of_a_stopped_cluster():
+    with start_voter_cluster(1) as cluster:
+        assert cluster.stop_node(0) == 0
+        for access in ["none", "read_write"] * 5 + ["read_only"]:
+            set_default_disk_access(cluster, access)
+        verify_read_only_after_reset(cluster)
+
+
+def test_change_of_a_stopped_cluster_keeps_the_stamp_of_a_removed_node():
+    with create_voter_cluster(1) as cluster:
+        text = cluster.config_file.read_text()
+        cluster.config_file.write_text(
+            text.replace("[[node]]\nid = 0\n", "[[node]]\nid = 63\n").replace("node-0", "node-63"))
+        cluster.start_disk()
+        cluster.start_node(63)
+        exchange_data(cluster.connect(63), b"one")
+        assert cluster.stop_node(63) == 0
+        cluster.config_file.write_text(text)
+        for access in ["none", "read_write"] * 4:
+            set_default_disk_access(cluster, access)
+        cluster.start_node(0)
+        assert exchange_data(cluster.connect(0), b"two")[0] == b"one"
+
+
+def test_voters_that_lack_a_change_of_a_stopped_cluster_are_refused():
+    with start_voter_cluster(1) as cluster:
+        assert cluster.stop_node(0) == 0
+        states = [cluster.get_state_file(voter_id).read_bytes() for voter_id in VOTER_IDS]
+        set_default_disk_access(cluster, "read_only")
+        revert_voters(cluster, states)
+        verify_refusal(cluster, 0, REVERTED_VOTERS)
+        verify_read_only_after_reset(cluster)
+
+
+def test_change_of_a_stopped_cluster_without_a_free_slot_is_not_confirmed():
+    with start_voter_cluster(1) as cluster:
+        assert cluster.stop_node(0) == 0
+        text = cluster.config_file.read_text()
+        cluster.config_file.write_text(text + "".join(
+            f'\n[[node]]\nid = {node_id}\naddress = "127.0.1.{node_id}:7400"\n'
+            for node_id in range(1, 64)))
+        assert "not safely stored" in set_default_disk_access(cluster, "read_only", status=1).stderr
+        cluster.config_file.write_text(text)
+        assert "already" in set_default_disk_access(cluster, "read_only").stdout
+        verify_read_only_after_reset(cluster)

@@ -175,6 +175,9 @@ Result<RecordPosition> verify_freshness(const FreshnessReaders& readers,
   // Nodes of 0.5.0 write no settings, so earlier ones may be from before a reset by that release.
   if (const std::optional<StorageSettings> settings = find_newest_settings(*area, cluster_id);
       settings && settings->position >= stored_position) {
+    if (settings->position > position) {  // A command has stored them.
+      return make_reversion_error(position, "the storage", settings->position);
+    }
     INTERLOCK_RETURN_IF_ERROR(verify_settings(record, *settings));
   }
   return position;

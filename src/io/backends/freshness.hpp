@@ -32,7 +32,7 @@ Status make_reversion_error(arbiter::RecordPosition position, std::string_view w
 
 // Returns the position of the record if all of these hold:
 //   1. The storage has each stamp of the voters.
-//   2. The record is at least as new as each stamp of the storage.
+//   2. The record is at least as new as each stamp of the storage, and as its settings.
 //   3. The writer of each such stamp is in the record, or fenced by the voters.
 //   4. The record has the protocol version and the lockspaces that the storage states.
 // Each side is read after the other's claim on it, so a concurrent change causes no refusal.

@@ -31,11 +31,20 @@ Status OperatorStorage::fence_writer(MemberId target) {
 }
 
 Status OperatorStorage::discard_lock_log(MemberId writer) {
-  const std::string headers = encode_empty_log_headers();
+  return write_durably(shared_storage::Area::log, writer, 0, encode_empty_log_headers());
+}
+
+Status OperatorStorage::write_stamp_slot(MemberId writer, std::string_view slot) {
+  return write_durably(shared_storage::Area::stamps, writer,
+                       get_node(writer) * shared_storage::kStampSlotSize, slot);
+}
+
+Status OperatorStorage::write_durably(shared_storage::Area area, MemberId writer,
+                                      std::uint64_t offset, std::string_view bytes) {
   std::unique_ptr<shared_storage::DataDevice> device;
   return run_operation([&](Callback callback) {
-    device = store_->open_device(shared_storage::Area::log, writer);
-    return device->write(0, std::as_bytes(std::span(headers)), /*is_durable=*/true,
+    device = store_->open_device(area, writer);
+    return device->write(offset, std::as_bytes(std::span(bytes)), /*is_durable=*/true,
                          std::move(callback));
   });
 }

@@ -14,6 +14,8 @@ class OperatorStorage {
       : config_(std::move(config)), timeout_(timeout) {}
 
   Result<std::string> read_stamp_area();
+  // Writes the stamp slot of the node of `writer` durably. That node does not run.
+  Status write_stamp_slot(MemberId writer, std::string_view slot);
   // As DataFence::fence_writer(). Fails on a SAN, where only a fence agent excludes a writer.
   Status fence_writer(MemberId target);
   // Writes the headers of an empty lock log durably. `writer` is not fenced, and no member runs.
@@ -22,6 +24,8 @@ class OperatorStorage {
  private:
   using Callback = std::function<void(Status)>;
 
+  Status write_durably(shared_storage::Area area, MemberId writer, std::uint64_t offset,
+                       std::string_view bytes);
   Status run_operation(const std::function<Status(Callback)>& start);
 
   const ClusterConfig config_;

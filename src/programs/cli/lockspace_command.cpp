@@ -10,6 +10,7 @@
 #include "admin/client/lockspace_report.hpp"
 #include "base/status_macros.hpp"
 #include "cli/operator_support.hpp"
+#include "cli/settings_copy.hpp"
 #include "membership/lockspace_changes.hpp"
 #include "posix/system_call.hpp"
 #include "protocol/lockspace_access.hpp"
@@ -197,7 +198,8 @@ int run_lockspace_change(const LockspaceChangeOptions& options, admin::ClusterCl
   if (!record.is_ok() || !is_changed.is_ok()) {
     return report_status(record.is_ok() ? is_changed.get_status() : record.get_status());
   }
-  const Result<bool> has_copy = wait_for_record_copies(client.get_config(), disk, *record);
+  const Result<bool> has_copy =
+      wait_for_settings_copy(client.get_config(), disk, *record, options.get_timeout());
   if (has_copy.is_ok()) {
     const LockspaceTable& table = record->lockspaces.value;
     const NodeMask outdated_nodes =

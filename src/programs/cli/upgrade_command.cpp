@@ -7,6 +7,7 @@
 #include "admin/client/upgrade_checks.hpp"
 #include "base/text.hpp"
 #include "cli/operator_support.hpp"
+#include "cli/settings_copy.hpp"
 #include "disk/service_version.hpp"
 #include "membership/record_changes.hpp"
 
@@ -169,7 +170,8 @@ int finalize_upgrade(const RecordChangeOptions& options, admin::ClusterClient& c
                                                             fmt::join(blockers, ", and "))});
   }
   const Result<bool> has_copy =
-      record.is_ok() ? wait_for_record_copies(config, disk, *record) : record.get_status();
+      record.is_ok() ? wait_for_settings_copy(config, disk, *record, options.get_timeout())
+                     : record.get_status();
   if (has_copy.is_ok()) {
     wait_for_activation(client, *record, options.get_timeout());
     print_report(options,

@@ -174,7 +174,8 @@ Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
   const std::vector<std::string> closed_names =
       settings ? add_storage_settings(config, *settings, stamped_position, *survey)
                : std::vector<std::string>();
-  survey->nodes.highest_epoch = std::max(survey->nodes.highest_epoch, stamped_position.epoch);
+  survey->nodes.highest_epoch = std::max({survey->nodes.highest_epoch, stamped_position.epoch,
+                                          settings ? settings->position.epoch : 0});
   disk::ImageMetadata metadata;
   INTERLOCK_RETURN_IF_ERROR(reset_voter_states(config, *survey, metadata, options.get_timeout()));
   // Every later reset skips more epochs beyond these stamps, whatever its --highest-token is. So

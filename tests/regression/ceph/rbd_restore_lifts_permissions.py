@@ -1,4 +1,5 @@
 # case: DISK-135 @exclusive
+# case: DISK-136 --late-change @exclusive
 """On Ceph, a restore with no node running brings back the permissions of the backup.
 
 The operator takes a backup, and then removes every user from `default`. The nodes stop, and the
@@ -7,10 +8,12 @@ settings in its stamp slots.
 
 Expected: `restore` keeps those settings.
 
+--late-change: the nodes stop before the change.
 --control: the nodes run until the restore has ended.
 """
 
 import signal
+import sys
 import time
 
 from field_fixture import (IS_CONTROL, connect_client, create_rbd_voters, erase_voter_states,
@@ -23,6 +26,8 @@ def restore_backup():
     with start_ceph_cluster() as ceph, create_rbd_voters(ceph, 2) as cluster:
         backup_file = cluster.start().directory / "backup"
         run_checked_command(cluster, "backup", backup_file)
+        if "--late-change" in sys.argv:
+            stop_nodes(cluster)
         run_checked_command(cluster, "lockspace", "set", "default", "--users", "none")
         time.sleep(1)
         if not IS_CONTROL:
