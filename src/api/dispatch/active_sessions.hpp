@@ -48,7 +48,7 @@ class ActiveSessions {
   std::uint64_t get_not_member_refusal_count() const;
 
   // Visits every session that holds a fast lock, and others. Deactivates each one that is idle
-  // and holds none after its visit.
+  // and holds none after its visit. Collects the commit numbers of the released fast locks.
   void scan_sessions(const std::function<void(SessionState&)>& visit);
   static bool is_idle(const SessionState& session) {
     return session.idle_scan_count >= kMaxIdleScanCount;
@@ -59,13 +59,27 @@ class ActiveSessions {
   void add_usage(LockspaceId lockspace, LockspaceUsage& usage) const;
 
  private:
+  // A scan reads this, the SessionState and one page of the block. Anything else would cost each of
+  // thousands of sessions a further cache miss.
+  struct Entry {
+    SessionState* session = nullptr;
+    SessionBlock* block = nullptr;
+    ClientState* client = nullptr;
+    LockspaceId lockspace = kDefaultLockspace;
+    // This many fast locks had left the slots before a collection of the client's commit number.
+    std::uint64_t covered_grant_count = 0;
+  };
+
   void add_session(SessionState& session);
-  bool try_deactivate_session(SessionState& session);
+  bool try_deactivate_session(const Entry& entry);
+  // Adds the client to releasing_clients_, if it may have released a fast lock that is not covered.
+  void check_released_locks(Entry& entry);
   // Returns whether the counters of `session` have changed since the previous call.
-  bool collect_counts(SessionState& session);
+  bool collect_counts(SessionState& session, LockspaceId lockspace);
 
   CommitNumbers& commit_numbers_;
-  std::vector<SessionState*> sessions_;
+  std::vector<Entry> entries_;
+  std::vector<ClientState*> releasing_clients_;  // Empty between scans.
   std::array<SessionCounts, kMaxLockspaceCount> total_counts_;
   std::array<std::uint64_t, kMaxLockspaceCount> not_member_refusal_counts_{};
 };

@@ -74,7 +74,11 @@ void DelegationPublisher::transfer_lock(ClientState& client, SessionState& sessi
 
 void DelegationPublisher::transfer_locks(SessionState& session, Selection selection) {
   for (FastSlot& slot : session.block.get_used_slots()) {
-    transfer_slot(session.port.owner, session.block, slot, selection);
+    // A scan must not read the owner of each session.
+    if (const FastState state = slot.load_state().state;
+        state != FastState::free && state != FastState::transferred) {
+      transfer_slot(session.port.owner, session.block, slot, selection);
+    }
   }
 }
 

@@ -394,6 +394,20 @@ TEST_P(PageTest, CommitNumberOfAFastLockReachesTheNextWriter) {
   EXPECT_GE(get_node(2).get_commit_number(), number);
 }
 
+TEST_P(PageTest, CommitNumberOfAFastLockThatAScanHasSeenReachesTheNextWriter) {
+  Node& reader = get_node(1);
+  ASSERT_TRUE(wait_until([&] {
+    EXPECT_OK(get_value(reader.acquire("table", Mode::PR)).release());
+    return reader.get_statistics().local_grant_count > 100;
+  }));
+  Lock lock = get_value(reader.acquire("table", Mode::PR));
+  EXPECT_GE(reader.get_statistics().lock_count, 1);  // It scans the sessions.
+  const CommitNumber number = get_value(reader.issue_commit_number());
+  EXPECT_OK(lock.release());
+  const Lock writer = acquire_lock(2, "table");
+  EXPECT_GE(get_node(2).get_commit_number(), number);
+}
+
 TEST_P(PageTest, CommitNumberCoversTheLocksOfEveryHandleOfTheProcess) {
   Node other_handle = attach_to_node(nodes_[0]);
   Lock lock = get_value(other_handle.acquire("row", Mode::EX));
