@@ -13,3 +13,9 @@
 - **The short audit** compares commit rates before and after a fault, so other tests' load could fail it. It is now a stage of its own.
 
 No check of a result has changed.
+
+## A full lock log on a busy disk
+
+**`python_refused_prepare_leaves_orphan.py`** (PREP-17) prepares 2 million locks with long names, until the log is full. In one of three runs beside compilers, its setup got `retryable` with the cause
+`recovery`. Three of its 450 prepares take 0.8 to 2.4 s on that disk, probably because the ring is full and they wait for a checkpoint. A request that waits 8.5 s is refused, as the
+guarantees say. The script's files are now on a tmpfs, where no prepare took 250 ms. Its checks are unchanged, and it needs 2 GiB more memory.

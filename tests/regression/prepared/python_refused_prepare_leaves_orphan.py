@@ -4,10 +4,13 @@
 Trigger: a Python transaction takes a persistent lock and a plain one. The lock log then fills, and
 prepare() raises TryAgainError with the cause `limit`, which leaves the transaction "Unchanged".
 Expected: the exit of the block releases both locks, as after ConflictError. With --control, the
-prepare is refused with ConflictError instead. The script needs 2.5 GiB of memory and 2 GiB of disk.
+prepare is refused with ConflictError instead. The script needs 4.5 GiB of memory.
 """
 
+import contextlib
+import subprocess
 import sys
+import tempfile
 
 import interlock
 from client_program import LibraryClient
@@ -39,8 +42,20 @@ int main(int, char** arguments) {
 """
 
 
+@contextlib.contextmanager
+def use_tmpfs_for_temporary_files():
+    """A prepare can wait for a whole checkpoint, and is refused if that takes 8.5 s."""
+    with tempfile.TemporaryDirectory() as tempfile.tempdir:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", tempfile.tempdir],
+                       check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["umount", "--lazy", tempfile.tempdir], check=True)
+
+
 def reproduce():
-    with (Cluster(1, extra_config=TIMING) as cluster,
+    with (use_tmpfs_for_temporary_files(), Cluster(1, extra_config=TIMING) as cluster,
           interlock.Client(str(cluster.directory / "node-0.sock")) as client):
         other = cluster.connect(0)
         other.acquire_lock("other", "EX")
