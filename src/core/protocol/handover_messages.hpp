@@ -32,6 +32,9 @@ struct LookupReply {
   FencingToken last_token = 0;  // Of the sender's FencingClock.
 };
 
+// Identifies one of a sender's concurrent rounds. It is 0 before version 9, where none overlap.
+using RoundNumber = AddedField<9, std::uint32_t>;
+
 struct BoundLock {
   LockId lock = LockId::none;
   MasterHandle handle = 0;
@@ -45,17 +48,20 @@ struct SuspendMessage {
   std::vector<BoundLock> locks;
   // Only for `destination` itself. Its witnesses must have them before it replies.
   std::vector<WitnessRecordMessage> records;
+  AddedField<9, std::uint32_t> round;
 };
 
-// Answers the oldest unanswered SuspendMessage, and follows every message that was not buffered.
+// Answers one SuspendMessage of `round`, and follows every message that was not buffered.
 struct SuspendReply {
   static constexpr MessageType kType = 29;
+  AddedField<9, std::uint32_t> round;
 };
 
-// `locks` stay with the sender. Also ends the records of its earlier SuspendMessages.
+// `locks` stay with the sender. Also ends the records of the SuspendMessages of `round`.
 struct ResumeMessage {
   static constexpr MessageType kType = 30;
   std::vector<BoundLock> locks;
+  AddedField<9, std::uint32_t> round;
 };
 
 struct TransferredLock {

@@ -30,7 +30,7 @@ void HandoverReceiver::handle_message(MemberId sender, const SuspendMessage& mes
     throw ProtocolError(fmt::format("destination={} is not serving", message.destination));
   }
   link_.suspend_locks(get_node(sender), message);
-  PendingReply reply{sender};
+  PendingReply reply{sender, message.round};
   for (WitnessRecordMessage record : message.records) {
     const std::optional<NodeId> witness = serving_.directory.get_shard_map().find_witness(
         get_shard(HashedName(record.name)), context_.get_local_node());
@@ -38,13 +38,13 @@ void HandoverReceiver::handle_message(MemberId sender, const SuspendMessage& mes
       record.handle = kTemporaryHandleBit | (++last_temporary_handle_ % kTemporaryHandleBit);
       record.acknowledge = true;
       reply.record_numbers[*witness] = witness_link_.send_temporary_record(*witness, record);
-      temporary_records_[get_node(sender)].push_back(
+      temporary_records_[{get_node(sender), message.round.value}].push_back(
           {*witness, record.handle, std::string(record.name)});
     }
   }
-  // A master counts its replies, so their order does not matter.
+  // A master counts the replies of each round, so their order does not matter.
   if (reply.record_numbers.empty()) {
-    context_.send(sender, SuspendReply{});
+    context_.send(sender, SuspendReply{message.round});
   } else {
     pending_replies_.push_back(std::move(reply));
   }
@@ -56,7 +56,7 @@ void HandoverReceiver::send_witnessed_replies() {
       return witness_link_.is_acknowledged(entry.first, entry.second);
     });
     if (is_witnessed) {
-      context_.send(reply.master, SuspendReply{});
+      context_.send(reply.master, SuspendReply{reply.round});
     }
     return is_witnessed;
   });
@@ -64,11 +64,11 @@ void HandoverReceiver::send_witnessed_replies() {
 
 void HandoverReceiver::handle_message(MemberId sender, const ResumeMessage& message) {
   link_.resume_locks(get_node(sender), message);
-  erase_temporary_records(get_node(sender));
+  erase_temporary_records({get_node(sender), message.round.value});
 }
 
-void HandoverReceiver::erase_temporary_records(NodeId master) {
-  if (const auto entry = temporary_records_.extract(master)) {
+void HandoverReceiver::erase_temporary_records(RoundKey round) {
+  if (const auto entry = temporary_records_.extract(round)) {
     for (const auto& [witness, handle, name] : entry.mapped()) {
       if ((context_.view.get_serving_nodes() & get_node_bit(witness)) != 0) {
         witness_link_.send_temporary_record(witness, {.handle = handle, .name = name});

@@ -46,11 +46,14 @@ class HandoverReceiver {
   };
   struct PendingReply {
     MemberId master = MemberId::none;
+    RoundNumber round;
     std::map<NodeId, std::uint64_t> record_numbers;  // See WitnessLink::send_temporary_record().
   };
 
+  using RoundKey = std::pair<NodeId, std::uint32_t>;  // The sender's node and its RoundNumber.
+
   void send_witnessed_replies();
-  void erase_temporary_records(NodeId master);
+  void erase_temporary_records(RoundKey round);
   void install_resources(NodeId sender, const std::vector<TransferredLock>& locks);
 
   NodeContext& context_;
@@ -59,9 +62,9 @@ class HandoverReceiver {
   RequestCompleter& completer_;
   WitnessLink& witness_link_ = serving_.master.get_witness_link();
   std::deque<PendingReply> pending_replies_;
-  // These two are by the sender's node.
-  std::map<NodeId, std::vector<TemporaryRecord>> temporary_records_;
-  std::map<NodeId, std::vector<std::string>> continued_transfers_;  // Encoded TransferMessages.
+  std::map<RoundKey, std::vector<TemporaryRecord>> temporary_records_;
+  // Encoded TransferMessages, by the sender's node.
+  std::map<NodeId, std::vector<std::string>> continued_transfers_;
   MasterHandle last_temporary_handle_ = 0;
 };
 

@@ -9,12 +9,18 @@ namespace {
 constexpr Duration kMinRoundTimeout = std::chrono::milliseconds(25);
 constexpr Duration kMaxRoundTimeout = std::chrono::seconds(2);
 constexpr Duration kHandoverRetryDelay = std::chrono::milliseconds(100);
-// A round selects about 64 resources per destination by default, and at most a background slice
-// for each kRoundTripPerBackgroundSlice that the previous round took, up to a whole slice. So a
-// slow network gets larger rounds, at no larger share of the engine's time.
+// A round selects about 64 resources per destination by default, and at most a background slice.
 constexpr std::uint32_t kSelectionsPerSlice = 16;
+// While rounds cannot overlap, a slow network gets larger ones instead: a background slice for each
+// kRoundTripPerBackgroundSlice that the previous round took, up to a whole slice.
 constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500);
-// A resource with this many slices of locks is oversized, and a round that has as many is full. By
+// Bounds the work that a slow member has queued.
+constexpr std::size_t kMaxRoundCount = 16;
+// Rounds that overlap move at most one lock per kSourceInterval from this node, and all sources
+// together about one per kDestinationInterval to a destination, which has its own load as well.
+constexpr Duration kSourceInterval = std::chrono::microseconds(4);
+constexpr Duration kDestinationInterval = std::chrono::microseconds(8);
+// A resource with this many slices of locks is oversized, and rounds that have as many are full. By
 // default these are 65,536 locks.
 constexpr std::uint32_t kMaxLockSliceCount = 64;
 
@@ -22,8 +28,10 @@ constexpr std::uint32_t kMaxLockSliceCount = 64;
 
 void HandoverSender::end_epoch() {
   phase_ = Phase::suspended;
-  finish_round(false);
-  awaited_nodes_ = 0;
+  for (const Round& round : std::exchange(rounds_, {})) {
+    finish_round(round);
+  }
+  awaited_nodes_ = late_nodes_ = 0;
   unanswered_counts_ = {};
 }
 
@@ -69,70 +77,102 @@ void HandoverSender::send_shards(const ShardSet& shards, bool is_finished) const
   }
 }
 
-// A late serving member is demoted soon, and may be a destination. So no round starts meanwhile.
 MonotonicTime HandoverSender::get_next_deadline() const {
-  const bool is_scanning = phase_ == Phase::scanning_all || phase_ == Phase::scanning_displaced;
-  if (round_deadline_ != kNever || !is_scanning ||
-      (awaited_nodes_ & context_.view.get_serving_nodes()) != 0) {
-    return round_deadline_;
+  MonotonicTime deadline = get_next_selection_time();
+  for (const Round& round : rounds_) {
+    deadline = std::min(deadline, round.get_end_time());
   }
-  return std::max(context_.now, retry_time_);
+  return std::max(context_.now, deadline);
+}
+
+// A late serving member is demoted soon, and may be a destination. So no round starts meanwhile.
+MonotonicTime HandoverSender::get_next_selection_time() const {
+  if ((phase_ != Phase::scanning_all && phase_ != Phase::scanning_displaced) ||
+      (late_nodes_ & context_.view.get_serving_nodes()) != 0) {
+    return kNever;
+  }
+  if (rounds_.empty()) {
+    return retry_time_;
+  }
+  return can_overlap_rounds() && !is_scan_finished() && rounds_.size() < kMaxRoundCount &&
+                 suspended_lock_count_ < kMaxLockSliceCount * context_.slice_size
+             ? overlap_time_
+             : kNever;
 }
 
 void HandoverSender::run_timers() {
   if (get_next_deadline() > context_.now) [[likely]] {
     return;
   }
-  if (round_deadline_ != kNever) {
-    return finish_round(false);
+  const auto ended_round = std::ranges::find_if(
+      rounds_, [this](const Round& round) { return round.get_end_time() <= context_.now; });
+  if (ended_round != rounds_.end()) {
+    const Round round = std::move(*ended_round);
+    rounds_.erase(ended_round);
+    finish_round(round);
+  } else if (is_scan_finished()) {
+    finish_scan();
+  } else {
+    Selection selection = select_resources();
+    overlap_time_ = context_.now + get_round_interval(selection);
+    begin_round(std::move(selection.sealed_resources));
   }
-  if (phase_ == Phase::scanning_displaced && !displaced_cursor_) {
-    return finish_scan();
-  }
-  select_resources();
-  begin_round();
 }
 
-void HandoverSender::select_resources() {
+// Unless this node retires, every node that is no destination is taken for a source, as in a join.
+Duration HandoverSender::get_round_interval(const Selection& selection) const {
+  const View& view = context_.view;
+  const int source_count = std::popcount(
+      is_retiring() ? view.retiring_nodes : view.get_serving_nodes() & ~selection.destinations);
+  const int destination_count = std::max(1, std::popcount(selection.destinations));
+  return selection.lock_count *
+         std::max(kSourceInterval, kDestinationInterval * source_count / destination_count);
+}
+
+HandoverSender::Selection HandoverSender::select_resources() {
+  Selection selection;
   const std::uint32_t slice_size = (context_.slice_size - 1) / kSelectionsPerSlice + 1;
-  const auto select = [this](PoolIndex resource) { select_resource(resource); };
+  const auto select = [&](PoolIndex resource) { select_resource(resource, selection); };
   const std::int64_t max_count =
       context_.get_background_slice_size() *
-      std::max<std::int64_t>(1, longest_round_trip_ / kRoundTripPerBackgroundSlice);
+      (can_overlap_rounds()
+           ? 1
+           : std::max<std::int64_t>(1, round_trip_ / kRoundTripPerBackgroundSlice));
   const auto is_full = [&] {
-    return selected_lock_count_ >= kMaxLockSliceCount * context_.slice_size ||
-           selected_count_ >=
+    return selection.lock_count >= kMaxLockSliceCount * context_.slice_size ||
+           selection.resource_count >=
                std::min<std::int64_t>(
-                   max_count, slice_size * std::max(1, std::popcount(selected_destinations_)));
+                   max_count, slice_size * std::max(1, std::popcount(selection.destinations)));
   };
-  selected_lock_count_ = selected_count_ = selected_destinations_ = 0;
   for (std::uint32_t count = 0; count < kSelectionsPerSlice && !is_full(); ++count) {
     if (phase_ == Phase::scanning_all) {
       ++progress_;
       resource_cursor_ = resources_.get_records().scan(*resource_cursor_, slice_size, select);
       if (!resource_cursor_) {
         phase_ = Phase::scanning_displaced;
-        return;
+        break;
       }
     } else if (displaced_cursor_) {
       displaced_cursor_ =
           resources_.get_displaced_resources().scan(*displaced_cursor_, slice_size, select);
     }
   }
+  return selection;
 }
 
 // A sealed resource is marked as displaced, so that it is registered with any later directory node,
 // which may have a witness record of the destination for it.
-void HandoverSender::select_resource(PoolIndex resource) {
-  if (resources_[resource].is_assigned && !is_retiring()) {
+void HandoverSender::select_resource(PoolIndex resource, Selection& selection) {
+  // If the round of a sealed resource keeps it, that round also registers it.
+  if (resources_[resource].is_sealed || (resources_[resource].is_assigned && !is_retiring())) {
     return;
   }
   const NodeId destination = get_destination(resource);
   if (destination == context_.get_local_node()) {
     return resources_.unmark_displaced(resource);
   }
-  ++selected_count_;
-  selected_destinations_ |= get_node_bit(destination);
+  ++selection.resource_count;
+  selection.destinations |= get_node_bit(destination);
   if (resources_.can_erase(resource)) {
     resources_.get_displaced_resources().contains(resource)
         ? resources_.erase(resource)
@@ -141,7 +181,7 @@ void HandoverSender::select_resource(PoolIndex resource) {
   }
   resources_.mark_displaced(resource);
   const std::uint32_t max_lock_count = kMaxLockSliceCount * context_.slice_size;
-  const bool is_round_full = selected_lock_count_ >= max_lock_count;
+  const bool is_round_full = selection.lock_count >= max_lock_count;
   const std::uint32_t lock_count =
       is_round_full ? 0
                     : master_.get_queues().count_locks(resources_[resource].queues, max_lock_count);
@@ -151,10 +191,10 @@ void HandoverSender::select_resource(PoolIndex resource) {
   if (lock_count == max_lock_count && !must_move) {
     oversized_count_ += phase_ == Phase::scanning_displaced ? 1 : 0;
     register_resource(resource, destination);
-  } else if (!is_round_full && master_.can_move_resource(resource, awaited_nodes_)) {
-    selected_lock_count_ += lock_count;
+  } else if (!is_round_full && master_.can_move_resource(resource, late_nodes_)) {
+    selection.lock_count += lock_count;
     resources_[resource].is_sealed = true;
-    sealed_resources_.push_back({resource, destination});
+    selection.sealed_resources.push_back({resource, destination});
   } else if (phase_ == Phase::scanning_displaced) {
     keep_resource(resource, destination);
   }
@@ -193,29 +233,39 @@ void HandoverSender::finish_scan() {
 }
 
 // The destination takes part even without a lock, so that it is never sent more than it can absorb.
-void HandoverSender::begin_round() {
-  if (sealed_resources_.empty()) {
+void HandoverSender::begin_round(std::vector<SealedResource> resources) {
+  if (resources.empty()) {
     return;
   }
+  Round& round = rounds_.emplace_back(Round{
+      .number = {can_overlap_rounds() ? ++last_round_number_ : 0},
+      .start_time = context_.now,
+      .deadline = context_.now + std::clamp(2 * round_trip_, kMinRoundTimeout, kMaxRoundTimeout),
+      .resources = std::move(resources)});
   const LockQueues& queues = master_.get_queues();
   std::map<Link, SuspendMessage> messages;
   NodeMask destinations = 0;
-  round_nodes_ = 0;
-  for (std::uint32_t position = 0; position < sealed_resources_.size(); ++position) {
-    const NodeId destination = sealed_resources_[position].destination;
-    Resource& resource = resources_[sealed_resources_[position].index];
+  const auto send_message = [&](Link link, SuspendMessage message) {
+    message.destination = link.first;
+    message.round = round.number;
+    send_suspension(link, message);
+    ++round.unanswered_counts[get_node(link.second)];
+    round.awaited_nodes |= get_node_bit(get_node(link.second));
+  };
+  for (std::uint32_t position = 0; position < round.resources.size(); ++position) {
+    const NodeId destination = round.resources[position].destination;
+    Resource& resource = resources_[round.resources[position].index];
     resource.is_unchanged = true;
     destinations |= get_node_bit(destination);
     queues.visit_locks(resource.queues, [&](PoolIndex lock) {
       const MasterLock& record = queues.get_lock(lock);
       const Link link(destination, record.owner);
       SuspendMessage& message = messages[link];
-      message.destination = destination;
       if (message.locks.size() == kMaxHandoverLockCount) {
-        send_suspension(link, std::exchange(message, {.destination = destination}));
+        send_message(link, std::exchange(message, {}));
       }
       message.locks.push_back({record.id, lock});
-      suspended_locks_.push_back({position, link, {record.id, lock}});
+      round.locks.push_back({position, link, {record.id, lock}});
       if (get_node(record.owner) == destination) {
         const WitnessRecord bound = master_.get_witness_link().make_witness_record(lock);
         if (!bound.is_empty()) {
@@ -227,13 +277,12 @@ void HandoverSender::begin_round() {
     });
   }
   visit_nodes(destinations, [&](NodeId node) {
-    messages[destination_links_.emplace_back(node, context_.view.members[node])].destination = node;
+    messages.try_emplace(round.destination_links.emplace_back(node, context_.view.members[node]));
   });
-  for (const auto& [link, message] : messages) {
-    send_suspension(link, message);
+  for (auto& [link, message] : messages) {
+    send_message(link, std::move(message));
   }
-  round_deadline_ = context_.now + std::clamp(2 * std::exchange(longest_round_trip_, {}),
-                                              kMinRoundTimeout, kMaxRoundTimeout);
+  suspended_lock_count_ += round.locks.size();
 }
 
 // The destination is this node's witness for the resources.
@@ -243,40 +292,51 @@ void HandoverSender::send_suspension(Link link, const SuspendMessage& message) {
   ++unanswered_counts_[node];
   send_times_[node] = context_.now;
   awaited_nodes_ |= get_node_bit(node);
-  round_nodes_ |= get_node_bit(node);
 }
 
-void HandoverSender::handle_message(MemberId sender, const SuspendReply& /*reply*/) {
+// Before version 9 all rounds have one number, but none begins with a late node.
+void HandoverSender::handle_message(MemberId sender, const SuspendReply& reply) {
   const NodeId node = get_node(sender);
+  const NodeMask node_bit = get_node_bit(node);
   if (unanswered_counts_[node] == 0) {
     throw ProtocolError("a SuspendReply answers no SuspendMessage");
+  }
+  const auto round = std::ranges::find(rounds_, reply.round, &Round::number);
+  if (round != rounds_.end() && (round->awaited_nodes & node_bit) != 0 &&
+      --round->unanswered_counts[node] == 0) {
+    round->awaited_nodes &= ~node_bit;
+    if (round->awaited_nodes == 0) {
+      round_trip_ = context_.now - round->start_time;
+    }
   }
   if (--unanswered_counts_[node] != 0) {
     return;
   }
-  awaited_nodes_ &= ~get_node_bit(node);
-  longest_round_trip_ = std::max(longest_round_trip_, context_.now - send_times_[node]);
+  if ((late_nodes_ & node_bit) != 0) {
+    round_trip_ = std::max(round_trip_, context_.now - send_times_[node]);
+  }
+  awaited_nodes_ &= ~node_bit;
+  late_nodes_ &= ~node_bit;
   if (phase_ == Phase::confirming && (awaited_nodes_ & context_.view.get_directory_nodes()) == 0) {
     phase_ = Phase::retired;
-  } else if (round_deadline_ != kNever && (awaited_nodes_ & round_nodes_) == 0) {
-    finish_round(true);
   }
 }
 
-void HandoverSender::finish_round(bool can_transfer) {
-  if (std::exchange(round_deadline_, kNever) == kNever) {
-    return;
-  }
+void HandoverSender::finish_round(const Round& round) {
+  suspended_lock_count_ -= round.locks.size();
+  late_nodes_ |= round.awaited_nodes;
+  const bool can_transfer = round.awaited_nodes == 0 && phase_ != Phase::suspended;
   std::map<NodeId, std::vector<PoolIndex>> transfers;
+  std::vector<SealedResource> repeated_resources;
   std::vector<Outcome> outcomes;
-  for (const auto [resource, destination] : std::exchange(sealed_resources_, {})) {
+  for (const auto [resource, destination] : round.resources) {
     const bool can_move = can_transfer && !LockQueues::is_empty(resources_[resource].queues);
     if (can_move && resources_[resource].is_unchanged) {
       outcomes.push_back(Outcome::transferred);
       transfers[destination].push_back(resource);
-    } else if (can_move && master_.can_move_resource(resource, awaited_nodes_)) {
+    } else if (can_move && master_.can_move_resource(resource, late_nodes_)) {
       outcomes.push_back(Outcome::repeated);
-      sealed_resources_.push_back({resource, destination});
+      repeated_resources.push_back({resource, destination});
     } else {
       outcomes.push_back(Outcome::kept);
       keep_resource(resource, destination);
@@ -286,11 +346,11 @@ void HandoverSender::finish_round(bool can_transfer) {
   for (const auto& [destination, resources] : transfers) {
     transfer_resources(destination, resources);
   }
-  resume_locks(outcomes);
+  resume_locks(round, outcomes);
   if (phase_ != Phase::suspended) {
     handle_unsealing_();
   }
-  begin_round();
+  begin_round(std::move(repeated_resources));
 }
 
 // The witness erases its records of this node's locks only after it has become their master.
@@ -315,27 +375,31 @@ void HandoverSender::transfer_resources(NodeId destination,
 }
 
 // A lock of a resource that stays sealed may have ended, and its owner must then forget it.
-void HandoverSender::resume_locks(const std::vector<Outcome>& outcomes) {
+void HandoverSender::resume_locks(const Round& round, const std::vector<Outcome>& outcomes) {
   const Pool<MasterLock>& locks = master_.get_queues().get_locks();
   WitnessLink& witness_link = master_.get_witness_link();
   std::map<Link, ResumeMessage> messages;
-  for (const auto& [position, link, lock] : std::exchange(suspended_locks_, {})) {
+  const auto send_message = [&](Link link, ResumeMessage message) {
+    message.round = round.number;
+    witness_link.send_behind_records(link.second, link.first, message);
+  };
+  for (const auto& [position, link, lock] : round.locks) {
     const bool exists = locks.contains(lock.handle) && locks[lock.handle].id == lock.lock &&
                         locks[lock.handle].owner == link.second;
     if (outcomes[position] == Outcome::kept ||
         (outcomes[position] == Outcome::repeated && !exists)) {
       ResumeMessage& message = messages[link];
       if (message.locks.size() == kMaxHandoverLockCount) {
-        witness_link.send_behind_records(link.second, link.first, std::exchange(message, {}));
+        send_message(link, std::exchange(message, {}));
       }
       message.locks.push_back(lock);
     }
   }
-  for (const Link& link : std::exchange(destination_links_, {})) {
+  for (const Link& link : round.destination_links) {
     messages.try_emplace(link);
   }
-  for (const auto& [link, message] : messages) {
-    witness_link.send_behind_records(link.second, link.first, message);
+  for (auto& [link, message] : messages) {
+    send_message(link, std::move(message));
   }
 }
 

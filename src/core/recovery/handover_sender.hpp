@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -10,10 +11,11 @@
 
 namespace interlock {
 
-// It runs one *round* at a time. A round seals a batch of resources, so that requests by name wait,
-// and suspends their locks. Once every owner has replied, it transfers each resource that no
-// operation has changed meanwhile. The others stay sealed for the next round. A round lasts as long
-// as a request to the slowest owner, so the handover slows down as the load rises.
+// A *round* seals a batch of resources, so that requests by name wait, and suspends their locks.
+// Once every owner has replied, it transfers each resource that no operation has changed meanwhile.
+// The others stay sealed for another round. A round lasts as long as a request to the slowest
+// owner. If that is long, further rounds begin meanwhile, at a limited rate. Rounds share no
+// resource, and one call of run_timers() ends at most one.
 //
 // A resource moves in one step, so one with too many locks is *oversized*, and stays. If this node
 // then retires, the directory node takes the resource over, which works in slices. The exception is
@@ -71,6 +73,27 @@ class HandoverSender {
     Link link;
     BoundLock lock;
   };
+  struct Round {
+    RoundNumber number;
+    MonotonicTime start_time;
+    MonotonicTime deadline;
+    std::vector<SealedResource> resources;
+    std::vector<SuspendedLock> locks;
+    std::vector<Link> destination_links;
+    // Those with unanswered SuspendMessages of this round, and for each their number.
+    NodeMask awaited_nodes = 0;
+    std::array<std::uint32_t, kMaxNodeCount> unanswered_counts{};
+
+    MonotonicTime get_end_time() const { return awaited_nodes == 0 ? start_time : deadline; }
+  };
+  // What one call of select_resources() has found.
+  struct Selection {
+    std::vector<SealedResource> sealed_resources;
+    std::uint32_t lock_count = 0;
+    // These two include erased and kept resources.
+    std::uint32_t resource_count = 0;
+    NodeMask destinations = 0;
+  };
   enum class Outcome : std::uint8_t { transferred, repeated, kept };
 
   bool is_retiring() const {
@@ -80,17 +103,25 @@ class HandoverSender {
     return shard_map_.get_directory_node(resources_.get_name(resource));
   }
   void send_shards(const ShardSet& shards, bool is_finished) const;
-  void select_resources();
-  void select_resource(PoolIndex resource);
+  bool can_overlap_rounds() const {
+    return context_.view.protocol_version >= RoundNumber::kAddedInVersion;
+  }
+  bool is_scan_finished() const {
+    return phase_ == Phase::scanning_displaced && !displaced_cursor_;
+  }
+  MonotonicTime get_next_selection_time() const;
+  Selection select_resources();
+  void select_resource(PoolIndex resource, Selection& selection);
+  Duration get_round_interval(const Selection& selection) const;
   void keep_resource(PoolIndex resource, NodeId destination);
   void register_resource(PoolIndex resource, NodeId destination);
   void finish_scan();
-  void begin_round();
+  void begin_round(std::vector<SealedResource> resources);
   void send_suspension(Link link, const SuspendMessage& message);
-  // Without `can_transfer`, every resource stays.
-  void finish_round(bool can_transfer);
+  // Unless every owner has replied and the epoch lasts, every resource stays.
+  void finish_round(const Round& round);
   void transfer_resources(NodeId destination, const std::vector<PoolIndex>& resources);
-  void resume_locks(const std::vector<Outcome>& outcomes);
+  void resume_locks(const Round& round, const std::vector<Outcome>& outcomes);
 
   NodeContext& context_;
   ServingRoles& serving_;
@@ -109,20 +140,16 @@ class HandoverSender {
   MonotonicTime retry_time_;
   std::uint64_t progress_ = 0;
 
-  std::vector<SealedResource> sealed_resources_;
-  std::vector<SuspendedLock> suspended_locks_;
-  // These three describe the latest selection, which includes erased resources.
-  std::uint32_t selected_lock_count_ = 0;
-  std::uint32_t selected_count_ = 0;
-  NodeMask selected_destinations_ = 0;
-  std::vector<Link> destination_links_;
-  MonotonicTime round_deadline_ = kNever;  // kNever between rounds.
-  NodeMask round_nodes_ = 0;
-  Duration longest_round_trip_{};  // Since the latest round began.
-  // Those with unanswered SuspendMessages, and for each their number and when they were sent.
+  std::deque<Round> rounds_;
+  std::uint32_t last_round_number_ = 0;
+  std::size_t suspended_lock_count_ = 0;  // Of rounds_.
+  MonotonicTime overlap_time_;            // From then on, a round may begin beside others.
+  Duration round_trip_{};                 // Of the latest round, or of a late reply since.
+  // Those with unanswered SuspendMessages, and for each their number and the latest one's time.
   NodeMask awaited_nodes_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> unanswered_counts_{};
   std::array<MonotonicTime, kMaxNodeCount> send_times_{};
+  NodeMask late_nodes_ = 0;  // Those of awaited_nodes_ that have missed a round's deadline.
 };
 
 }  // namespace interlock

@@ -8,10 +8,12 @@ constexpr int kBallastCount = 400;
 
 class CancelledDrainTest : public TakeoverTest {
  protected:
-  // Handovers and restorations then move about one lock per round trip.
+  // Handovers and restorations then move about one lock per round trip, since rounds do not overlap
+  // before version 9.
   static ClusterOptions make_slow_options() {
     ClusterOptions options = make_options();
     options.engine.slice_size = 1;
+    options.engine.membership.initial_protocol_version = 8;
     options.engine.policy.placement = Placement::adaptive;
     options.network = {1ms, 1ms, 0};
     return options;

@@ -156,38 +156,66 @@ TEST_F(HandoverTest, RebindDoesNotOvertakeDelayedPositionReport) {
   EXPECT_EQ(cluster_.wait_for_outcome(waiter), StatusCode::ok);
 }
 
-class WideHandoverTest : public TakeoverTest {
+struct SlowNetworkCase {
+  std::uint32_t protocol_version = 0;
+  Duration timeout{};
+};
+
+class WideHandoverTest : public TakeoverTest, public testing::WithParamInterface<SlowNetworkCase> {
  protected:
   static constexpr NodeId kWideNodeCount = 16;
+  static constexpr int kResourceCount = 1200;
 
   static ClusterOptions make_wide_options() {
     ClusterOptions options = make_options();
     options.node_count = kWideNodeCount;
     options.network.min_delay = options.network.max_delay = 3ms;
+    options.engine.membership.initial_protocol_version = GetParam().protocol_version;
     return options;
   }
-  WideHandoverTest() : TakeoverTest(make_wide_options()) {}
+  WideHandoverTest() : TakeoverTest(make_wide_options()) {
+    for (int index = 0; index < kResourceCount; ++index) {
+      request_unchecked_lock(1, make_name(kFailingNode, (kFailingNode + 1 + index % 15) % 16),
+                             Mode::PR);
+    }
+    cluster_.run_for(100ms);
+  }
+
+  std::uint64_t count_locks(NodeId node = kFailingNode) const {
+    return cluster_.get_engine(node).get_statistics().mastered_lock_count;
+  }
 };
 
-// With slice_size=32, rounds of one background slice would move 8 resources per 12 ms, and take 1.8
-// s.
-TEST_F(WideHandoverTest, RoundsGrowWithRoundTrip) {
-  constexpr int kResourceCount = 1200;
-  for (int index = 0; index < kResourceCount; ++index) {
-    request_unchecked_lock(1, make_name(kFailingNode, (kFailingNode + 1 + index % 15) % 16),
-                           Mode::PR);
-  }
-  cluster_.run_for(100ms);
-  const auto count_locks = [this] {
-    return cluster_.get_engine(kFailingNode).get_statistics().mastered_lock_count;
-  };
+// With slice_size=32, single rounds of one background slice would move 8 resources per 12 ms, and
+// take 1.8 s. They grow at version 8, and overlap at version 9.
+TEST_P(WideHandoverTest, RoundTripDoesNotLimitRate) {
   ASSERT_EQ(count_locks(), kResourceCount);
 
   injector_.drain_node(kFailingNode);
   cluster_.wait_until([&] { return count_locks() < kResourceCount; });
 
-  EXPECT_TRUE(cluster_.get_scheduler().run_until([&] { return count_locks() == 0; }, 700ms));
+  EXPECT_TRUE(
+      cluster_.get_scheduler().run_until([&] { return count_locks() == 0; }, GetParam().timeout));
 }
+
+// Each further drain begins an epoch, which cancels the rounds, and adds shards to the later ones.
+TEST_P(WideHandoverTest, OverlappingDrainsFinish) {
+  constexpr NodeMask kDrainedNodes = 0b111'1111'1000;
+  visit_nodes(kDrainedNodes, [this](NodeId node) {
+    injector_.drain_node(node);
+    cluster_.run_for(50ms);
+  });
+
+  EXPECT_TRUE(cluster_.get_scheduler().run_until(
+      [&] { return get_view().demoted_nodes == kDrainedNodes; }, 1500ms));
+  std::uint64_t lock_count = 0;
+  visit_nodes(get_view().get_serving_nodes(),
+              [&](NodeId node) { lock_count += count_locks(node); });
+  EXPECT_EQ(lock_count, kResourceCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachVersion, WideHandoverTest,
+                         testing::Values(SlowNetworkCase{8, 700ms}, SlowNetworkCase{9, 150ms}));
 
 // WAIT-6.
 TEST_F(HandoverTest, PromotedNodeMastersItsShareBesideDemotedNode) {
