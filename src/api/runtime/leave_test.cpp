@@ -17,6 +17,8 @@ constexpr std::array<std::byte, 8> kWrittenBytes{};
 // The parameter tells whether the client of node 2 is attached.
 class LeaveTest : public ClusterFixture, public testing::WithParamInterface<bool> {
  protected:
+  using ClusterFixture::ClusterFixture;
+
   void open_cluster(Duration grace_period) {
     std::ostringstream text;
     text << std::ifstream(config_file_).rdbuf();
@@ -121,8 +123,14 @@ TEST_P(LeaveTest, LockStaysUntilPublishedLeaseExpires) {
   EXPECT_OK(leaving.get());
 }
 
+// At version 8 the rounds of a handover do not overlap.
+class SlowLeaveTest : public LeaveTest {
+ protected:
+  SlowLeaveTest() : LeaveTest([](ClusterConfig& config) { config.initial_protocol_version = 8; }) {}
+};
+
 // With the delay, the whole handover would take over 6 s, and never stall.
-TEST_P(LeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
+TEST_P(SlowLeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
   constexpr int kBatchCount = 120;
   constexpr int kBatchSize = 500;
   open_cluster(0s);
@@ -165,6 +173,7 @@ TEST_P(LeaveTest, StopWritesToNoPageBlock) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, LeaveTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Clients, SlowLeaveTest, testing::Bool());
 
 }  // namespace
 }  // namespace interlock

@@ -14,15 +14,14 @@ import sys
 import time
 
 from harness import run_reproduction
-from link_fixture import SlowLinkCluster
 from packet_filter import enter_private_namespace
 from recovery_fixture import HANDLER_CONFIG, RecoveryHandler
-from takeover_fixture import (acquire_ballast, assign_names, find_names, request_names,
-                              run_role_command, set_round_trip)
+from takeover_fixture import (SlowHandoverCluster, acquire_ballast, assign_names, find_names,
+                              request_names, run_role_command, set_round_trip)
 
 
 def reproduce():
-    with SlowLinkCluster(4, linked_ids=(1, 3), extra_config=HANDLER_CONFIG) as cluster:
+    with SlowHandoverCluster(4, linked_ids=(1, 3), extra_config=HANDLER_CONFIG) as cluster:
         handler = RecoveryHandler(cluster, 0)
         ballast, holder, former_master, requester = map(cluster.connect, (1, 1, 2, 0))
         acquire_ballast(ballast, 200_000)

@@ -16,11 +16,10 @@ import sys
 import time
 
 from harness import DelayProxy, run_reproduction
-from link_fixture import SlowLinkCluster
 from packet_filter import enter_private_namespace
 from recovery_fixture import HANDLER_CONFIG, RecoveryHandler
-from takeover_fixture import (acquire_ballast, find_names, request_names, run_role_command,
-                              set_round_trip)
+from takeover_fixture import (SlowHandoverCluster, acquire_ballast, find_names, request_names,
+                              run_role_command, set_round_trip)
 
 
 def add_proxies(cluster, first_id, second_id):
@@ -32,7 +31,7 @@ def add_proxies(cluster, first_id, second_id):
 
 
 def reproduce():
-    cluster = SlowLinkCluster(5, linked_ids=(1, 3), extra_config=HANDLER_CONFIG)
+    cluster = SlowHandoverCluster(5, linked_ids=(1, 3), extra_config=HANDLER_CONFIG)
     add_proxies(cluster, 2, 4)
     with cluster:
         RecoveryHandler(cluster, 0)
