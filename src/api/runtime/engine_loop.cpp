@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sched.h>
 
-#include "base/page_allocator.hpp"
+#include "base/huge_pages.hpp"
 #include "posix/clock.hpp"
 #include "posix/scheduling.hpp"
 
@@ -23,6 +23,7 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
                        std::shared_ptr<ClientChannel> channel)
     : log_(resources.log),
       page_(page),
+      job_executor_(resources.engine_config.job_executor),
       engine_(resources.engine_config, posix::read_boot_clock()),
       send_thread_(send_queue_, poller_.get_read_ahead(),
                    resources.config.policy.send_thread_threshold_percent),
@@ -40,11 +41,13 @@ NodeStatus EngineLoop::run(MonotonicTime start_time, const std::function<void()>
   posix::request_low_latency();
   const posix::ThreadGroup& threads = *posix::ThreadGroup::get_current();
   DeferredUnmapper unmapper;
+  HugePageReserve huge_pages(job_executor_);
   for (bool has_joined = false; status_.state == NodeState::member;) {
     if (threads.has_failed()) [[unlikely]] {
       return {NodeState::fenced, threads.get_failure()};
     }
     unmapper.unmap_slice();
+    huge_pages.trim_memory(context_.now);
     if (!run_iteration()) {
       if (!unmapper.has_blocks()) {
         wait_for_input();

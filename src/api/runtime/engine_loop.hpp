@@ -63,6 +63,7 @@ class EngineLoop {
 
   NodeLog& log_;
   NodePage& page_;
+  JobExecutor job_executor_;
   Engine engine_;
   transport::Poller poller_;
   TaskQueue tasks_{poller_};

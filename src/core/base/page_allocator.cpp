@@ -63,14 +63,28 @@ void DeferredUnmapper::unmap_slice() {
 void populate_pages(void* block, std::size_t size) { ::madvise(block, size, MADV_POPULATE_WRITE); }
 
 void request_huge_pages(void* block, std::size_t size) {
-  constexpr std::size_t kHugePageSize = 2 << 20;
   if (size >= kHugePageSize) {
     ::madvise(block, size, MADV_HUGEPAGE);
   }
 }
 
-std::size_t discard_pages(char* bytes, std::size_t size) {
+void populate_huge_page(char* bytes) {
+  request_huge_pages(bytes, kHugePageSize);
+  // populate_pages() would hold the lock that every mmap() of the process needs.
+  for (std::size_t offset = 0; offset < kHugePageSize; offset += get_page_size()) {
+    *static_cast<volatile char*>(bytes + offset) = 0;
+  }
+  // The page stays huge, but the kernel will not refill the parts that are discarded later.
+  ::madvise(bytes, kHugePageSize, MADV_NOHUGEPAGE);
+}
+
+std::size_t get_page_size() {
   static const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
+  return page_size;
+}
+
+std::size_t discard_pages(char* bytes, std::size_t size) {
+  const std::size_t page_size = get_page_size();
   void* first_page = bytes;
   if (std::align(page_size, page_size, first_page, size) == nullptr) {
     return 0;

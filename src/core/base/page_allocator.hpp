@@ -12,6 +12,7 @@ namespace interlock {
 
 // Smaller blocks come from the heap, since a mapping costs two system calls and whole pages.
 inline constexpr std::size_t kMinMappedSize = 16 * 1024;
+inline constexpr std::size_t kHugePageSize = 2 << 20;
 
 // The bytes are uninitialized. Throws std::bad_alloc.
 void* allocate_block(std::size_t size, bool is_mapped);
@@ -25,6 +26,10 @@ std::size_t discard_pages(char* bytes, std::size_t size);
 void populate_pages(void* block, std::size_t size);
 // Asks the kernel to back `size` bytes of a mapped block with huge pages, if it fills any.
 void request_huge_pages(void* block, std::size_t size);
+// Makes kHugePageSize aligned bytes of a mapped block resident, in one page if the kernel has one.
+// This can take milliseconds.
+void populate_huge_page(char* bytes);
+std::size_t get_page_size();
 
 // Unmapping takes about 0.1 ms per MiB, and one step of an event loop may free whole tables. While
 // this object exists, free_block() on its thread leaves mapped blocks to it. Not thread-safe.

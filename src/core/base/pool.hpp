@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "base/huge_pages.hpp"
 #include "base/index_allocator.hpp"
-#include "base/page_buffer.hpp"
 #include "base/prefetch.hpp"
 #include "base/trim_budget.hpp"
 
@@ -52,6 +52,7 @@ class Pool {
     }
     chunks_.clear();
     chunk_origins_.clear();
+    huge_pages_.clear();
     indexes_ = {};
     end_ = 1;
     size_ = 0;
@@ -80,6 +81,9 @@ class Pool {
   // Discards the free pages of chunks that have had no allocation for kIdlePassCount calls, so a
   // load that merely fluctuates causes no page faults.
   void trim_memory(TrimBudget& budget) {
+    if (size_ < end_ / 2) {
+      huge_pages_.clear();
+    }
     for (std::size_t index = chunks_.size(); index-- > 1 && !budget.is_spent();) {
       Chunk& chunk = chunks_[index];
       if (chunk.has_freed_slot && ++chunk.idle_pass_count >= kIdlePassCount) {
@@ -138,6 +142,8 @@ class Pool {
  private:
   static constexpr std::uint32_t kChunkSize = 1024;
   static constexpr std::uint16_t kIdlePassCount = 20;
+  // In bytes. Further chunks are in huge pages, of which one is partly unused.
+  static constexpr std::size_t kMaxSmallPoolSize = 8 * kHugePageSize;
 
   struct Chunk {
     PageBuffer buffer;
@@ -152,11 +158,7 @@ class Pool {
   [[gnu::noinline]] void extend_to(PoolIndex index) try {
     if (index / kChunkSize == chunks_.size()) {
       chunk_origins_.resize(chunks_.size() + 1);
-      // Most pools never outgrow one chunk, which is not worth a system call.
-      chunks_.push_back({PageBuffer(kChunkSize * sizeof(Record), !chunks_.empty())});
-      if (chunks_.size() > 1) {
-        populate_pages(chunks_.back().buffer.get_data(), kChunkSize * sizeof(Record));
-      }
+      chunks_.push_back({allocate_chunk()});
       chunk_origins_.back() =
           ChunkOrigin{reinterpret_cast<std::uintptr_t>(chunks_.back().buffer.get_data()) -
                       (chunks_.size() - 1) * kChunkSize * sizeof(Record)};
@@ -165,6 +167,15 @@ class Pool {
   } catch (const std::bad_alloc&) {
     indexes_.free(index);
     throw;
+  }
+
+  PageBuffer allocate_chunk() {
+    constexpr std::size_t kSize = kChunkSize * sizeof(Record);
+    if (chunks_.empty()) {  // Most pools never outgrow one chunk, which is not worth a system call.
+      return {kSize, /*is_mapped=*/false};
+    }
+    return chunks_.size() * kSize < kMaxSmallPoolSize ? allocate_resident_block(kSize)
+                                                      : huge_pages_.allocate_block(kSize);
   }
 
   void discard_free_pages(PoolIndex chunk_start, TrimBudget& budget) {
@@ -202,6 +213,7 @@ class Pool {
   IndexAllocator indexes_;
   PoolIndex end_ = 1;  // Above the highest index that was ever allocated.
   std::uint32_t size_ = 0;
+  HugePageCursor huge_pages_;
 };
 
 // The position of a scan that runs in slices. Empty when no scan is in progress.

@@ -13,6 +13,8 @@ constexpr std::size_t kMaxLoadPercent = 86;
 
 // Segments of at least this many buckets are mapped, and fill whole pages.
 constexpr std::uint32_t kBucketsPerPage = 64;
+// Segments of at least this many buckets are in huge pages. The index then has 8 MiB.
+constexpr std::uint32_t kMinHugeBucketCount = 4 * kBucketsPerPage;
 constexpr std::size_t kTrimmedSegmentCount = 16;
 
 }  // namespace
@@ -24,7 +26,7 @@ void SegmentedIndex::insert(std::uint64_t hash, PoolIndex index) {
   Segment& segment = segments_[get_segment_index(hash)];
   if (100 * std::size_t{segment.entry_count} >= kMaxLoadPercent * kSlotCount * segment.bucket_count)
       [[unlikely]] {
-    segment.resize_buckets();
+    segment.resize_buckets(huge_pages_);
   }
   segment.store_entry(get_tag(hash), index);
   ++segment.entry_count;
@@ -53,6 +55,7 @@ void SegmentedIndex::clear() {
   for (Segment& segment : segments_) {
     segment = {};
   }
+  huge_pages_.clear();
 }
 
 void SegmentedIndex::trim_memory(TrimBudget& budget) {
@@ -65,19 +68,29 @@ void SegmentedIndex::trim_memory(TrimBudget& budget) {
         100 * std::size_t{segment.entry_count} <
             min_load_percent * kSlotCount * segment.bucket_count) {
       budget.consume_bytes(2 * segment.bucket_count * sizeof(Bucket));
-      segment.resize_buckets();
+      segment.resize_buckets(huge_pages_);
+      if (segment.bucket_count < kMinHugeBucketCount) {
+        huge_pages_.clear();
+      }
     }
   }
 }
 
 SegmentedIndex::Segment::~Segment() {
-  free_block(buckets, bucket_count * sizeof(Bucket), bucket_count >= kBucketsPerPage);
+  const std::size_t size =
+      ends_huge_page ? kHugePageSize - reinterpret_cast<std::uintptr_t>(buckets) % kHugePageSize
+                     : bucket_count * sizeof(Bucket);
+  free_block(buckets, size, bucket_count >= kBucketsPerPage);
 }
 
 void SegmentedIndex::Segment::swap(Segment& other) noexcept {
   std::swap(buckets, other.buckets);
   std::swap(bucket_count, other.bucket_count);
-  std::swap(entry_count, other.entry_count);
+  const std::pair<std::uint32_t, bool> fields(std::uint32_t{entry_count}, bool{ends_huge_page});
+  entry_count = other.entry_count;
+  ends_huge_page = other.ends_huge_page;
+  other.entry_count = fields.first;
+  other.ends_huge_page = fields.second;
 }
 
 // NOLINTNEXTLINE(readability-make-member-function-const): the segment owns its buckets.
@@ -95,20 +108,21 @@ void SegmentedIndex::Segment::store_entry(std::uint32_t tag, PoolIndex index) {
   }
 }
 
-[[gnu::noinline]] void SegmentedIndex::Segment::resize_buckets() {
+[[gnu::noinline]] void SegmentedIndex::Segment::resize_buckets(HugePageCursor& huge_pages) {
   const std::uint32_t min_count =
       100 * std::size_t{entry_count} / (kResizedLoadPercent * kSlotCount) + 1;
   const std::uint32_t count = min_count <= kBucketsPerPage
                                   ? std::bit_ceil(min_count)
                                   : (min_count + kBucketsPerPage - 1) & ~(kBucketsPerPage - 1);
+  const std::size_t size = count * sizeof(Bucket);
+  PageBuffer block = count >= kMinHugeBucketCount ? huge_pages.allocate_block(size)
+                     : count >= kBucketsPerPage   ? allocate_resident_block(size)
+                                                  : PageBuffer(size, /*is_mapped=*/false);
   Segment resized;
-  resized.buckets =
-      static_cast<Bucket*>(allocate_block(count * sizeof(Bucket), count >= kBucketsPerPage));
+  resized.ends_huge_page = block.get_size() != size;
+  resized.buckets = reinterpret_cast<Bucket*>(block.release_data());
   resized.bucket_count = count;
   resized.entry_count = entry_count;
-  if (count >= kBucketsPerPage) {
-    populate_pages(resized.buckets, count * sizeof(Bucket));
-  }
   std::uninitialized_value_construct_n(resized.buckets, count);
   for (const Bucket& bucket : std::span(buckets, bucket_count)) {
     for (std::size_t slot = 0; slot < kSlotCount; ++slot) {

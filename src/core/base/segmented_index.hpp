@@ -121,11 +121,12 @@ class SegmentedIndex {
     // Needs an empty slot.
     void store_entry(std::uint32_t tag, PoolIndex index);
     // Rehashes into the number of buckets that suits entry_count.
-    void resize_buckets();
+    void resize_buckets(HugePageCursor& huge_pages);
 
     Bucket* buckets = nullptr;  // Owned. A vector would double the size of the segments' array.
     std::uint32_t bucket_count = 0;
-    std::uint32_t entry_count = 0;
+    std::uint32_t entry_count : 31 = 0;
+    bool ends_huge_page : 1 = false;  // Its block extends beyond the buckets, to that page's end.
   };
 
   // The low 16 bits of a name's hash select its directory shard, so they are not uniform on a node.
@@ -138,6 +139,7 @@ class SegmentedIndex {
 
   std::vector<Segment> segments_ = std::vector<Segment>(kSegmentCount);
   std::size_t trim_cursor_ = 0;
+  HugePageCursor huge_pages_;
 };
 
 }  // namespace interlock
