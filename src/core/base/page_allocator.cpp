@@ -10,6 +10,8 @@
 namespace interlock {
 namespace {
 
+constexpr std::align_val_t kCacheLineAlignment{64};
+
 thread_local DeferredUnmapper* current_unmapper = nullptr;
 
 }  // namespace
@@ -35,6 +37,14 @@ thread_local DeferredUnmapper* current_unmapper = nullptr;
   }
 } catch (const std::bad_alloc&) {
   ::munmap(block, size);
+}
+
+[[gnu::noinline]] void* allocate_aligned_block(std::size_t size, bool is_mapped) {
+  return is_mapped ? allocate_block(size, true) : ::operator new(size, kCacheLineAlignment);
+}
+
+[[gnu::noinline]] void free_aligned_block(void* block, std::size_t size, bool is_mapped) {
+  is_mapped ? free_block(block, size, true) : ::operator delete(block, kCacheLineAlignment);
 }
 
 DeferredUnmapper::DeferredUnmapper() { current_unmapper = this; }

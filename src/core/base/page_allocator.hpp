@@ -18,6 +18,9 @@ inline constexpr std::size_t kHugePageSize = 2 << 20;
 void* allocate_block(std::size_t size, bool is_mapped);
 // `size` and `is_mapped` are those of allocate_block().
 void free_block(void* block, std::size_t size, bool is_mapped);
+// The same for a block that starts at a cache line, also if it comes from the heap.
+void* allocate_aligned_block(std::size_t size, bool is_mapped);
+void free_aligned_block(void* block, std::size_t size, bool is_mapped);
 // Returns the whole pages within `size` bytes at `bytes` to the kernel, and returns their size.
 // They stay addressable, and their content is lost.
 std::size_t discard_pages(char* bytes, std::size_t size);

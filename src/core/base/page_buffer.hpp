@@ -1,4 +1,4 @@
-// An owned block of uninitialized bytes. See page_allocator.hpp.
+// An owned block of uninitialized bytes, which starts at a cache line. See page_allocator.hpp.
 #pragma once
 
 #include <memory>
@@ -13,7 +13,7 @@ class PageBuffer {
   // Throws std::bad_alloc.
   explicit PageBuffer(std::size_t size) : PageBuffer(size, size >= kMinMappedSize) {}
   PageBuffer(std::size_t size, bool is_mapped)
-      : bytes_(static_cast<char*>(allocate_block(size, is_mapped)), {size, is_mapped}) {}
+      : bytes_(static_cast<char*>(allocate_aligned_block(size, is_mapped)), {size, is_mapped}) {}
 
   char* get_data() const { return bytes_.get(); }
   std::size_t get_size() const { return bytes_ ? bytes_.get_deleter().size : 0; }
@@ -26,14 +26,14 @@ class PageBuffer {
     bytes_.get_deleter().size -= size;
     return prefix;
   }
-  // The caller passes the result to free_block().
+  // The caller passes the result to free_aligned_block().
   char* release_data() { return bytes_.release(); }
 
  private:
   struct Deleter {
     std::size_t size;
     bool is_mapped;
-    void operator()(char* bytes) const { free_block(bytes, size, is_mapped); }
+    void operator()(char* bytes) const { free_aligned_block(bytes, size, is_mapped); }
   };
 
   std::unique_ptr<char, Deleter> bytes_;

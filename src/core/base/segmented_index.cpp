@@ -80,7 +80,7 @@ SegmentedIndex::Segment::~Segment() {
   const std::size_t size =
       ends_huge_page ? kHugePageSize - reinterpret_cast<std::uintptr_t>(buckets) % kHugePageSize
                      : bucket_count * sizeof(Bucket);
-  free_block(buckets, size, bucket_count >= kBucketsPerPage);
+  free_aligned_block(buckets, size, bucket_count >= kBucketsPerPage);
 }
 
 void SegmentedIndex::Segment::swap(Segment& other) noexcept {

@@ -1,6 +1,7 @@
 // A hash index of pool records that grows without a long pause.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -28,10 +29,14 @@ class SegmentedIndex {
     return find(hash, [](PoolIndex /*index*/) { return true; });
   }
 
-  // Starts to load the cache line at which a search for `hash` begins.
+  // Starts to load the cache line at which a search for `hash` begins, and the next one, which
+  // receives the entries that find it full.
   void prefetch_slot(std::uint64_t hash) const {
     const Segment& segment = segments_[get_segment_index(hash)];
-    prefetch_cache_line(segment.buckets + segment.get_home_position(get_tag(hash)));
+    const std::size_t position = segment.get_home_position(get_tag(hash));
+    prefetch_cache_line(segment.buckets + position);
+    prefetch_cache_line(segment.buckets +
+                        std::min<std::size_t>(position + 1, segment.bucket_count));
   }
 
   // `index` must not be present. Throws std::bad_alloc, also if `index` is too large.
