@@ -50,7 +50,9 @@ class Directory {
   // Starts to load the cache lines that look_up(name) reads first.
   void prefetch_entry(const HashedName& name) const {
     prefetch_cache_line(&shards_[get_shard(name)]);
-    entries_.prefetch_slot(name.hash);
+    if (get_entry_count() != 0) {
+      entries_.prefetch_slot(name.hash);
+    }
   }
 
   // These need is_local(name).

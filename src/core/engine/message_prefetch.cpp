@@ -3,6 +3,9 @@
 namespace interlock {
 namespace {
 
+// The records of this many requests, their locks and their transactions stay in a core's cache.
+constexpr std::uint32_t kMaxCachedRequestCount = 1024;
+
 template <typename Field>
 Field read_first_field(const Frame& frame) {
   Field field{};
@@ -10,7 +13,7 @@ Field read_first_field(const Frame& frame) {
   return field;
 }
 
-// Needs is_answer(frame).
+// Needs is_uncached_answer().
 LockId read_answered_lock(const Frame& frame) {
   Decoder decoder(frame.payload);
   MasterHandle handle = 0;
@@ -20,9 +23,21 @@ LockId read_answered_lock(const Frame& frame) {
   return lock;
 }
 
-bool is_answer(const Frame& frame) {
-  return frame.type == GrantedMessage::kType || frame.type == QueuedMessage::kType ||
-         frame.type == BoundMessage::kType;
+bool is_uncached_answer(const LockTable& table, const Frame& frame) {
+  return frame.type == BoundMessage::kType ||
+         ((frame.type == GrantedMessage::kType || frame.type == QueuedMessage::kType) &&
+          table.get_requests().get_size() > kMaxCachedRequestCount);
+}
+
+// Needs a BlockingMessage.
+LockId read_first_blocking_lock(const Frame& frame) {
+  // A mode, and a count that nearly always has one byte. The result is only a hint.
+  constexpr std::size_t kOffset = 2;
+  LockId lock = LockId::none;
+  if (frame.payload.size() >= kOffset + sizeof(lock)) {
+    Decoder(frame.payload.substr(kOffset)).read_message_field(lock);
+  }
+  return lock;
 }
 
 bool is_routed(const Frame& frame) {
@@ -49,7 +64,7 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const LockTable
     serving.master.get_queues().get_locks().prefetch_record(handle);
     return handle;
   }
-  if (is_answer(frame)) {
+  if (is_uncached_answer(table, frame)) {
     const PoolIndex lock = get_record_index(read_answered_lock(frame));
     table.get_locks().prefetch_record(lock);
     return lock;
@@ -60,6 +75,9 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const LockTable
       records->prefetch_slot(name.hash);
     }
     return name.hash;
+  }
+  if (frame.type == BlockingMessage::kType) {
+    table.get_locks().prefetch_record(get_record_index(read_first_blocking_lock(frame)));
   }
   return 0;
 }
@@ -74,7 +92,7 @@ PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& t
   }
   if (has_master_handle(message.frame) && locks.contains(message.key)) {
     master.get_resources().get_records().prefetch_record(locks[message.key].resource);
-  } else if (is_answer(message.frame) && table.get_locks().contains(message.key)) {
+  } else if (is_uncached_answer(table, message.frame) && table.get_locks().contains(message.key)) {
     table.get_requests().prefetch_record(table[message.key].request);
     table.get_transactions().get_records().prefetch_record(table[message.key].transaction);
   } else if (message.frame.type == WitnessRecordMessage::kType) {
@@ -97,6 +115,9 @@ PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& t
     batch.push_back({frame, prefetch_first_record(serving, table, sender, frame)});
   }
   messages = remainder;
+  if (batch.size() == 1) {
+    return batch;  // No other miss could overlap those of its handler.
+  }
   boost::container::static_vector<PoolIndex, MessageBatch::static_capacity> resources;
   for (const PrefetchedMessage& message : batch) {
     if (const PoolIndex resource = prefetch_second_record(serving, table, sender, message)) {

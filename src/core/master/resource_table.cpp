@@ -8,6 +8,7 @@ namespace {
 // Expiry runs this much late, so that one wake-up serves many resources.
 constexpr int kExpirySlackDivisor = 512;
 constexpr std::size_t kExpiryPrefetchDistance = 3;
+constexpr std::size_t kEntryPrefetchDistance = 16;
 
 }  // namespace
 
@@ -116,9 +117,10 @@ void ResourceTable::expire_idle_resources() {
 
 // The record of an entry is loaded first, and its slot in the index once the name is in the cache.
 void ResourceTable::prefetch_expiring_resources() const {
-  if (expiry_queue_.size() <= 2 * kExpiryPrefetchDistance) {
+  if (expiry_queue_.size() <= kEntryPrefetchDistance) {
     return;
   }
+  prefetch_cache_line(&expiry_queue_[kEntryPrefetchDistance]);
   get_records().prefetch_record(expiry_queue_[2 * kExpiryPrefetchDistance].index);
   if (const PoolIndex index = expiry_queue_[kExpiryPrefetchDistance].index;
       get_records().contains(index) && !resources_[index].was_used) {
