@@ -14,6 +14,11 @@ add_link_options(
 # interlock_optimize_at_link_time(TARGET)
 function(interlock_optimize_at_link_time target)
   set_target_properties(${target} PROPERTIES INTERLOCK_LTO ON)
+  # GCC clears an object of over 80 bytes, such as a message, with `rep stos`, which starts slowly.
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+    target_link_options(${target} PRIVATE
+      "$<${interlock_has_lto}:-mmemset-strategy=vector_loop:256:noalign$<COMMA>libcall:-1:noalign>")
+  endif()
 endfunction()
 
 # interlock_add_component(NAME SOURCES file... [LIBRARIES target...])

@@ -76,7 +76,7 @@ Status RequestSubmitter::validate_requests(std::span<const LockSpecification> sp
 
 SubmissionOrder RequestSubmitter::choose_order(std::span<const LockSpecification> specifications,
                                                bool is_ordered) {
-  SubmissionOrder indexes(specifications.size());
+  SubmissionOrder indexes(specifications.size(), boost::container::default_init);
   std::iota(indexes.begin(), indexes.end(), 0);
   if (is_ordered) {
     const RequestOptions options = operation_.get_request_options();

@@ -440,24 +440,26 @@ Status OperationExecutor::request_lock() {
   Port* const port = context_.ports.find_port(operation_.port);
   const Handle previous_handle =
       port != nullptr ? std::exchange(port->last_requested_lock, handle) : 0;
-  std::optional<LockId> predecessor;
-  if (operation_.type == OperationType::request_next_lock) [[unlikely]] {
+  const bool has_predecessor = operation_.type == OperationType::request_next_lock;
+  LockId predecessor = LockId::none;
+  if (has_predecessor) [[unlikely]] {
     if (operation_.is_adoption()) {
       throw SessionError("an adoption has a predecessor");
     }
     predecessor = find_engine_lock(previous_handle);
   }
   client_.bind_lock(handle, operation_.transaction, operation_.mode, operation_.notice_context);
-  const LockRequest request{
-      .transaction = get_transaction(),
-      .name = get_name(),
-      .mode = operation_.mode,
-      .options = operation_.get_request_options(),
-      .target = get_target(),
-      .notice_target = client_.make_notice_target(handle, operation_.notice_port),
-      .is_adoption = operation_.has_flag(kAdoptionFlag),
-      .range = range.get_view(),
-      .predecessor = predecessor};
+  LockRequest request{.transaction = get_transaction(),
+                      .name = get_name(),
+                      .mode = operation_.mode,
+                      .options = operation_.get_request_options(),
+                      .target = get_target(),
+                      .notice_target = client_.make_notice_target(handle, operation_.notice_port),
+                      .is_adoption = operation_.has_flag(kAdoptionFlag),
+                      .range = range.get_view()};
+  if (has_predecessor) [[unlikely]] {
+    request.predecessor = predecessor;
+  }
   if (request.is_adoption) [[unlikely]] {
     context_.adopted_locks.record_adoption(client_, handle, operation_.transaction);
   }

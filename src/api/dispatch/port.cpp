@@ -26,7 +26,10 @@ void Port::push_completion(const Completion& completion) {
   }
   if (overflow_.empty() && has_space()) [[likely]] {
     Completion& entry = entries_[write_position_++ % entries_.size()];
-    entry = completion;
+    // One load of both narrow fields would wait for the caller's stores of them.
+    entry.event = completion.event;
+    entry.kind = completion.kind;
+    entry.ticket = completion.ticket;
     if (&entries_.back() - &entry >= kWritePrefetchDistance) {
       prefetch_cache_line_for_write(&entry + kWritePrefetchDistance);
     }

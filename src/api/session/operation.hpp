@@ -212,14 +212,16 @@ struct Operation {
     argument = options.timeout ? options.timeout->count() : 0;
   }
   RequestOptions get_request_options() const {
-    return {.no_wait = has_flag(kNoWaitFlag),
-            .notify_blockers = has_flag(kNotifyBlockersFlag),
-            .acknowledge = has_flag(kAcknowledgeFlag),
-            .timeout = has_flag(kTimeoutFlag) ? std::optional(std::chrono::nanoseconds(argument))
-                                              : std::nullopt,
-            .persistent = has_flag(kPersistentFlag),
-            .fail_if_retained = has_flag(kFailIfRetainedFlag),
-            .adopt_orphan = has_flag(kOrphanFlag)};
+    RequestOptions options{.no_wait = has_flag(kNoWaitFlag),
+                           .notify_blockers = has_flag(kNotifyBlockersFlag),
+                           .acknowledge = has_flag(kAcknowledgeFlag),
+                           .persistent = has_flag(kPersistentFlag),
+                           .fail_if_retained = has_flag(kFailIfRetainedFlag),
+                           .adopt_orphan = has_flag(kOrphanFlag)};
+    if (has_flag(kTimeoutFlag)) {
+      options.timeout.emplace(argument);
+    }
+    return options;
   }
   void set_options(const ReleaseOptions& options) {
     set_flag(kAcknowledgeFlag, options.acknowledge);

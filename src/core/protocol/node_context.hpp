@@ -81,12 +81,24 @@ struct NodeContext {
     if (event.status == StatusCode::retryable && event.retry_cause == RetryCause::none) {
       event.retry_cause = get_stall_cause();
     }
-    if (target.queue == kPageEventQueue) [[unlikely]] {
-      page_events.push_back(event);
-    } else if (target.queue != 0) {
-      event.context = target.context;
-      events.push_back({target.queue, event});
+    if (Event* const entry = append_event(target)) {
+      event.context = entry->context;
+      *entry = event;
     }
+  }
+  // Returns an event that has only its context, or null if `target` takes none. A frequent caller
+  // fills it in place, since a copy of fields that were just written stalls the processor.
+  Event* append_event(EventTarget target) const {
+    if (target.queue == kPageEventQueue) [[unlikely]] {
+      return &page_events.emplace_back();
+    }
+    if (target.queue == 0) {
+      return nullptr;
+    }
+    EngineEvent& entry = events.emplace_back();
+    entry.queue = target.queue;
+    entry.event.context = target.context;
+    return &entry.event;
   }
 
   void emit_node_event(EventType type, MemberId member) const {
