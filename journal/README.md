@@ -131,7 +131,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Transport](transport.md) | In force |
 | [The TLS library of peer connections](tls-library.md) | Rejected: peers keep OpenSSL and Nettle |
 | [Batching](batching.md) | In force |
-| [The hops of a request and of a handoff](direct-grants.md) | In force |
+| [The hops of a request and of a handoff](direct-grants.md) | [Removed](direct-grants-removal.md) |
+| [The removal of direct grants](direct-grants-removal.md) | In force |
 
 ## Upgrades
 

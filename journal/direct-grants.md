@@ -19,7 +19,7 @@ handoff could lose any. A `national` booking has 20 remote requests, of which ab
 
 ## Design
 
-[The manual](../docs/internals/direct-grants.md) has the protocol. These were the decisions.
+Direct grants were [removed](direct-grants-removal.md) in 0.6.0. `git show 03995886:docs/internals/direct-grants.md` has the protocol. These were the decisions.
 
 **Successors are named in advance, up to 32 deep.** In `hot-row` a holder releases microseconds after its grant. A name that the master sends with the grant would arrive a hop late.
 

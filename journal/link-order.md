@@ -2,6 +2,7 @@
 
 Each link is FIFO, and nothing orders two links. 0.5.0 granted EX twice because one proof forgot that ([LOCK-1](bugs/lock-1-stale-successor.md)), and 180,000 seeds missed it.
 This lists each place where a node gets messages about one lock or name from two senders. It comes from reading the master, the requester's link, the handover and the takeover. It does not cover pages or the keeper.
+The first five rows are of direct grants, which have since been [removed](direct-grants-removal.md).
 
 | Two senders | What could go wrong | Why it does not, or the fix |
 |---|---|---|

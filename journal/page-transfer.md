@@ -38,7 +38,7 @@ The master's part is about 25 lines: the unconditional grant and the hint. Takeo
 With a stamp alone, a contended move takes six hops: request, notice, release, grant, fetch, page. Letting the master forward the fetch takes five. Naming the waiter in advance, so that the
 holder sends the page beside its release, takes four, the same as the lock alone. `PageTransferTest` counts them, and fails without the hint.
 
-[Direct grants](../docs/internals/direct-grants.md) came later, and carry the value. That makes it three. Along a queue, though, the master's hint arrived after the
+[Direct grants](direct-grants.md) came later, and carry the value. That makes it three. Along a queue, though, the master's hint arrived after the
 attachment: three moves took five hops. The holder now sends the page to its successor, and they take three.
 
 ## Measurements

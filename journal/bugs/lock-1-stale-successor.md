@@ -16,3 +16,5 @@ The tester's patch compared with the lock's stored fencing token. That is the sa
 Cost: one comparison for each direct grant. No message changes. A node of 0.5.0 has the bug until it is upgraded.
 
 Tests: `DirectGrantTest.GrantThatOvertakesRecallIgnoresRecalledSuccessor`, `locks/stale_successor_grants_twice.py`, and the planted bug `links/successor-of-recalled-plan`.
+
+The [removal of direct grants](../direct-grants-removal.md) has since replaced this fix. The regression script remains.

@@ -5,3 +5,5 @@ Found by a model-run test of 0.5.0, without a fault. The adoption waits outside 
 `Master::recall_chain_for_adoption` now keeps the resource without a chain until the adoption returns, or the epoch ends.
 
 Test: `locks/adoption_never_answered.py`.
+
+The [removal of direct grants](../direct-grants-removal.md) has since replaced this fix. The regression script remains.

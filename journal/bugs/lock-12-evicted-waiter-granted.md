@@ -5,3 +5,5 @@ Found by a model-run test of 0.5.0. A departed owner's request stays in the queu
 **Invariant:** each change of a chain ends it at once if it can end. An open recalled chain then always has a first request that its predecessor blocks, so no caller can grant from the outdated queues.
 
 Test: `locks/evicted_waiter_is_granted.py`.
+
+The [removal of direct grants](../direct-grants-removal.md) has since replaced this fix. The regression script remains.

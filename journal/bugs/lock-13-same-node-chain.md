@@ -4,3 +4,5 @@ Found by a model-run test of 0.5.0. A recall goes to both ends of a grant, so th
 which blocks every conversion anyway. Cost: a PR holder no longer grants EX directly within its node.
 
 Test: `locks/same_node_chain_delays_conversion.py`.
+
+The [removal of direct grants](../direct-grants-removal.md) has since replaced this fix. The regression script remains.

@@ -6,3 +6,5 @@ successor's report then set the value again.
 While a resource has a chain, the invalidation no longer counts as done. The end of the chain repeats it for each departed lock that still has PW or EX. No handler of a report needs to know.
 
 Test: `locks/direct_grant_revives_value.py`.
+
+The [removal of direct grants](../direct-grants-removal.md) has since replaced this fix. The regression script remains.

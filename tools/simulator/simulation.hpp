@@ -21,7 +21,7 @@ inline constexpr std::uint64_t kFirstFenceSeed = 2'500'000'000;
 // Those from this one on have three voters, which fail all the time. One in four is extended.
 inline constexpr std::uint64_t kFirstVoterSeed = 3'000'000'000;
 // Those from this one on have no voters, and contend for one or two names, mostly in EX. Further
-// faults strike the nodes of direct grants. One in four is extended, and another has the faults of
+// faults strike the nodes of handoffs. One in four is extended, and another has the faults of
 // a handover seed.
 inline constexpr std::uint64_t kFirstHandoffSeed = 4'000'000'000;
 // Those from this one on lock key ranges, and have no voters. One in four is extended, and another

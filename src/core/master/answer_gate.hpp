@@ -20,15 +20,13 @@ class AnswerGate {
  public:
   explicit AnswerGate(NodeContext& context) : context_(context) {}
 
-  // For `is_held`, see Outbox::send_held().
   template <typename Message>
-  void send(MemberId owner, const Message& message, bool is_held = false) {
+  void send(MemberId owner, const Message& message) {
     if (!context_.view.contains(owner)) {
       return;
     }
     if (is_open()) [[likely]] {
-      is_held ? context_.outbox.send_held(get_node(owner), message)
-              : context_.outbox.send(get_node(owner), message);
+      context_.outbox.send(get_node(owner), message);
     } else {
       ByteQueue frame;
       context_.outbox.append_message(frame, message);

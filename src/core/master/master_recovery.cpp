@@ -33,8 +33,6 @@ void Master::clear() {
   submission_orders_.clear();
   serving_resources_.clear();
   deferred_acknowledgements_.clear();
-  chains_.clear();
-  unreported_senders_.clear();
 }
 
 PoolIndex Master::create_restricted_resource(const HashedName& name, bool is_frozen,
@@ -178,28 +176,17 @@ void Master::retain_lock(PoolIndex resource, MemberId owner, WitnessRecord recor
   finish_operation(resource);
 }
 
-// Only once, since an adopter may write the value before the lock ends. While the resource has a
-// chain, a report may still set the value, so try_end_recall() repeats it.
+// Only once, since an adopter may write the value before the lock ends.
 void Master::invalidate_departed_write(PoolIndex lock) {
   MasterLock& record = queues_.get_lock(lock);
   if (can_write_value(record.held_mode.value_or(Mode::NL)) && !record.has_invalidated_value &&
       !context_.view.contains(record.owner)) {
-    record.has_invalidated_value = !resources_[record.resource].has_chain;
+    record.has_invalidated_value = true;
     set_value(resources_[record.resource], std::nullopt);
   }
 }
 
 void Master::update_departed_lock(PoolIndex lock) {
-  const PoolIndex resource = queues_.get_lock(lock).resource;
-  if (resources_[resource].has_chain) {
-    return invalidate_departed_write(lock);  // The rest follows in try_end_recall().
-  }
-  reduce_departed_lock(lock);
-  serve_requests(resource);
-  finish_operation(resource);
-}
-
-void Master::reduce_departed_lock(PoolIndex lock) {
   const MasterLock record = queues_.get_lock(lock);
   INTERLOCK_CHECK(!context_.view.contains(record.owner), "lock={} belongs to a member", lock);
   QueueHeads& heads = resources_[record.resource].queues;
@@ -214,6 +201,8 @@ void Master::reduce_departed_lock(PoolIndex lock) {
     queues_.set_held_mode(heads, lock, *record.held_mode);
     queues_.get_lock(lock).is_upper_bound = true;
   }
+  serve_requests(record.resource);
+  finish_operation(record.resource);
 }
 
 void Master::release_retained_locks(PoolIndex resource, MemberId owner) {

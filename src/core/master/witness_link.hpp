@@ -61,14 +61,6 @@ class WitnessLink {
       send_record(lock, make_witness_record(lock), false);
     }
   }
-  // Records this node's `lock` as possibly holding EX, so that its grant needs no further
-  // acknowledgement. report_change() undoes that.
-  void report_planned_grant(PoolIndex lock) {
-    WitnessRecord record = make_witness_record(lock);
-    record.mode = Mode::EX;
-    record.is_revocable = true;
-    send_record(lock, record, true);
-  }
   // Precedes report_release(). Later answers to the owner of `lock` wait until the witness knows.
   void report_acknowledged_release(MasterLockIndex lock) {
     if (queues_.get_lock(lock).owner == context_.self) {

@@ -15,7 +15,6 @@ constexpr std::uint64_t kCacheSizeDivisor = 4;
 PageService::PageService(NodeContext& context, Requester& requester, const RequesterLimits& limits)
     : context_(context),
       table_(requester.get_table()),
-      link_(requester.get_link()),
       locks_(context, requester),
       store_(context, locks_,
              (std::uint64_t{limits.max_page_memory_mib} << 20) / kCacheSizeDivisor) {}
@@ -52,8 +51,7 @@ Result<std::string> PageService::attach_page(LockId id, const PageImage& image,
   } else {
     store_.add_unwritten_page(name, std::move(page), target);
   }
-  // Along a chain of direct grants, the master's hint lags behind.
-  push_page(name, link_.find_successor(lock).value_or(locks_.take_waiter(name)));
+  push_page(name, locks_.take_waiter(name));
   return name;
 }
 

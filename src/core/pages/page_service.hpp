@@ -47,7 +47,6 @@ class PageService {
 
   NodeContext& context_;
   LockTable& table_;
-  MasterLink& link_;
   PageLocks locks_;
   PageStore store_;
   PageSender sender_{context_};

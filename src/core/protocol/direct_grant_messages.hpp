@@ -1,5 +1,6 @@
-// Messages with which a holder grants the next request without a hop through the master.
-// docs/internals/direct-grants.md explains them.
+// Messages with which a holder of release 0.5.0 grants the next request without the master. Only a
+// master of that release plans such grants, and this release declines them. See
+// DirectGrantDecliner.
 #pragma once
 
 #include "protocol/lock_messages.hpp"

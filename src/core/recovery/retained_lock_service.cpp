@@ -20,7 +20,7 @@ bool RetainedLockService::can_answer_query() const {
          (queries_.front().second.epoch != context_.view.epoch ||
           reports_.is_expired(queries_.front().second.owner)) &&
          reports_.have_serving_members_reported() && takeover_.is_up_to_date() &&
-         !retained_locks_.has_background_work() && !master_.has_recalled_chain();
+         !retained_locks_.has_background_work();
 }
 
 bool RetainedLockService::can_check_requests() const {

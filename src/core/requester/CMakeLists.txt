@@ -3,7 +3,7 @@ interlock_add_component(
   SOURCES admission.cpp answer_handler.cpp blocking_lock_table.cpp
           keeper_link.cpp locator.cpp lock_name_index.cpp
           lock_table.cpp
-          master_link.cpp master_link_direct_grants.cpp master_link_handover.cpp
+          master_link.cpp master_link_handover.cpp
           persistent_lock_publisher.cpp transaction_preparer.cpp
           request_completer.cpp request_monitor.cpp requester.cpp
           requester_conversions.cpp requester_dispatch.cpp requester_sequences.cpp

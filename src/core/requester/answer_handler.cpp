@@ -45,14 +45,12 @@ void AnswerHandler::handle_granted(MemberId sender, const GrantedMessage& messag
       grants_[lock].is_acquired() && grants_[lock].state == GrantState::requested;
   const bool is_request = accept_answer(lock, sender, message.attempt);
   if (!is_revocable && !is_request) {
-    notifier_.notify_lock(lock, (message.flags & kDirect) != 0 ? message.blocked_modes : 0);
     return;
   }
   const Mode mode = is_request ? table_.get_request(lock).request.mode : grants_[lock].mode;
   table_.set_value(lock, message.value);
   if (is_request) {
     RequestRecord& request = table_.get_request(lock);
-    link_.record_grant(lock);
     request.blocked_modes = message.blocked_modes;
     request.fencing_token = message.fencing_token.value_or(0);
     request.awaits_restored_value = (message.flags & kValueUnrestored) != 0 && is_restoring_;
@@ -111,25 +109,6 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
     return table_.record_new_edge();
   }
   table_.set_request_state(lock, RequestState::queued);
-  if (const auto grant = link_.take_early_grant(lock)) [[unlikely]] {
-    handle_direct_grant(sender, {grant->master, message.lock, message.attempt, grant->token,
-                                 ValueField(grant->value)});
-  }
-}
-
-void AnswerHandler::handle_successor(MemberId sender, const SuccessorMessage& message) {
-  if (const PoolIndex lock = table_.find_record(message.lock);
-      lock != 0 && table_[lock].owner == LockOwner::application) {
-    notifier_.notify_lock(lock, link_.record_successor(lock, get_node(sender), message));
-  }
-}
-
-void AnswerHandler::handle_direct_grant(MemberId /*sender*/, const DirectGrantMessage& message) {
-  if (const PoolIndex lock = table_.find_record(message.lock)) {
-    if (const std::optional<GrantedMessage> grant = link_.accept_direct_grant(lock, message)) {
-      handle_granted(context_.view.members[get_node(message.master)], *grant);
-    }
-  }
 }
 
 void AnswerHandler::handle_expired_departures() {

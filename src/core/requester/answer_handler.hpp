@@ -31,11 +31,6 @@ class AnswerHandler {
   void handle_bound(MemberId sender, const BoundMessage& message);
   void handle_blocking(MemberId sender, const BlockingMessage& message);
   void handle_released(MemberId sender, const ReleasedMessage& message);
-  void handle_successor(MemberId sender, const SuccessorMessage& message);
-  void handle_direct_grant(MemberId sender, const DirectGrantMessage& message);
-  void handle_direct_grant_recall(MemberId sender, const DirectGrantRecallMessage& message) {
-    link_.recall_direct_grants(sender, message);
-  }
   void handle_recall(MemberId sender, const RecallMessage& message);
   void handle_release_prepared(MemberId sender, const ReleasePreparedMessage& message);
   void handle_retained_conflict(MemberId sender, const RetainedLockConflict& message);

@@ -1,6 +1,6 @@
 #include "simulator/scenario/handoff_fault_schedule.hpp"
 
-#include "protocol/direct_grant_messages.hpp"
+#include "protocol/lock_messages.hpp"
 
 namespace interlock::simulator {
 
@@ -13,18 +13,16 @@ HandoffFaultSchedule::HandoffFaultSchedule(CheckedCluster& cluster, FaultInjecto
 void HandoffFaultSchedule::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
   while (!bytes.empty()) {
     const Frame frame = take_frame(bytes);
-    if (frame.type == DirectGrantRecallMessage::kType) {
-      cluster_.increment_counter("engine", "direct_grant_recall");
-    } else if (frame.type == DirectGrantAcceptedMessage::kType) {
-      cluster_.increment_counter("engine", "accepted_direct_grant");
+    if (frame.type == ReleaseMessage::kType || frame.type == UpdateMessage::kType) {
+      last_holders_[get_node(receiver)] = get_node(sender);
     }
-    if (frame.type != DirectGrantMessage::kType || schedule_.is_finishing() ||
+    if (frame.type != GrantedMessage::kType ||
+        decode<GrantedMessage>(frame.payload).blocked_modes == 0 || schedule_.is_finishing() ||
         remaining_stall_count_ == 0 || !random_.draw_chance(15)) {
       continue;
     }
     --remaining_stall_count_;
-    const Roles roles{get_node(sender), get_node(receiver),
-                      get_node(decode<DirectGrantMessage>(frame.payload).master)};
+    const Roles roles{last_holders_[get_node(sender)], get_node(receiver), get_node(sender)};
     stall_link(roles);
     if (remaining_fault_count_ != 0 && random_.draw_chance(40)) {
       --remaining_fault_count_;

@@ -1,4 +1,4 @@
-// Faults that strike the holder, the successor or the master of a direct grant in flight.
+// Faults that strike the holder, the successor or the master of a contended lock during a handoff.
 #pragma once
 
 #include "simulator/scenario/fault_schedule.hpp"
@@ -19,7 +19,6 @@ class HandoffFaultSchedule : private ClusterObserver {
   };
 
   void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override;
-  // Lets the grants run ahead of what the master knows.
   void stall_link(const Roles& roles);
   void inject_fault(const Roles& roles);
 
@@ -27,6 +26,8 @@ class HandoffFaultSchedule : private ClusterObserver {
   FaultInjector& injector_;
   const FaultSchedule& schedule_;
   Random& random_;
+  // By master: the sender of the latest release or update.
+  std::array<NodeId, kMaxNodeCount> last_holders_{};
   int remaining_stall_count_ = 12;
   int remaining_fault_count_ = 4;
 };

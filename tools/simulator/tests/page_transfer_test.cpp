@@ -108,18 +108,18 @@ class PageTransferTest : public testing::Test, private ClusterObserver {
   std::vector<std::pair<NodeId, EventType>> events_;
 };
 
-TEST_F(PageTransferTest, PageMovesInFourHopsWithoutAHolderAndInThreeWithOne) {
+TEST_F(PageTransferTest, PageMovesInFourHopsWithOrWithoutAHolder) {
   pass_page(1, acquire_lock(1, "@0/page", Mode::EX));
   scheduler_.run_for(10ms);
   LockId lock = LockId::none;
   EXPECT_EQ(count_move_hops(1, lock, 2), 4);
   for (const auto& [holder, waiter] : {std::pair(2, 3), std::pair(3, 1), std::pair(1, 2)}) {
     scheduler_.run_for(10ms);
-    EXPECT_LE(count_move_hops(holder, lock, waiter), 3);
+    EXPECT_LE(count_move_hops(holder, lock, waiter), 4);
   }
 }
 
-TEST_F(PageTransferTest, PageMovesAlongAQueueInOneHopPerWaiter) {
+TEST_F(PageTransferTest, PageMovesAlongAQueueInTwoHopsPerWaiter) {
   for (NodeId node = 1; node <= 4; ++node) {  // Each node then has its guard.
     pass_page(node, acquire_lock(node, "@0/page", Mode::EX));
   }
@@ -135,7 +135,7 @@ TEST_F(PageTransferTest, PageMovesAlongAQueueInOneHopPerWaiter) {
     wait_for_event(node, EventType::granted);
     EXPECT_EQ(read_page(node, locks[node]).page->version, version_);
   }
-  EXPECT_EQ((scheduler_.get_time() - start_time) / kHopDelay, 3);
+  EXPECT_EQ((scheduler_.get_time() - start_time) / kHopDelay, 6);
 }
 
 TEST_F(PageTransferTest, LockMessagePassesThePagesBeyondTheWindow) {

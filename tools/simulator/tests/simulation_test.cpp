@@ -145,8 +145,7 @@ TEST(SimulationTest, KeepsEveryPromiseOnLockspaceSeeds) {
 
 TEST(SimulationTest, KeepsEveryPromiseOnHandoffSeeds) {
   verify_seeds(kFirstHandoffSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 25,
-               {{"engine", {"accepted_direct_grant", "direct_grant_recall"}},
-                {"fault", {"interrupted_handoff"}}});
+               {{"fault", {"interrupted_handoff"}}});
 }
 
 TEST(SimulationTest, KeepsEveryPromiseOnFenceSeeds) {
@@ -159,9 +158,10 @@ TEST(SimulationTest, KeepsEveryPromiseOnRangeSeeds) {
 }
 
 TEST(SimulationTest, KeepsEveryPromiseOnMixedSeeds) {
-  verify_seeds(kFirstMixedSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
-               {{"engine", {"accepted_direct_grant"}},
-                {"fault", {"cancelled_drain", "cancelled_quiesce", "epoch_in_retirement"}}});
+  verify_seeds(
+      kFirstMixedSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
+      {{"fault",
+        {"cancelled_drain", "cancelled_quiesce", "epoch_in_retirement", "interrupted_handoff"}}});
 }
 
 TEST(SimulationTest, RepeatsRunOfEqualSeed) {
