@@ -72,7 +72,9 @@ bool EngineLoop::run_iteration() {
   context_.update_time();
   const MonotonicTime start_time = context_.now;
   // Operations that were submitted before a packet arrived run before it.
-  const bool has_events = poller_.collect_events();
+  const bool has_events = !is_idle_ && send_thread_.is_sending(start_time)
+                              ? poller_.collect_read_ahead_events(start_time)
+                              : poller_.collect_events();
   const MonotonicTime poll_time = posix::read_boot_clock();
   const bool has_stalled = poll_time - std::exchange(iteration_start_time_, start_time) >=
                            transport::kMinInputStallDuration;
@@ -80,7 +82,8 @@ bool EngineLoop::run_iteration() {
                                   ? merge_input(start_time, poll_time)
                                   : dispatcher_.run_operations();
   const bool has_input = has_tasks || has_events || has_operations;
-  if (!has_input && start_time < deadline_) {
+  is_idle_ = !has_input && start_time < deadline_;
+  if (is_idle_) {
     return false;
   }
   poller_.dispatch_events(context_.now);
@@ -219,7 +222,8 @@ void EngineLoop::wait_for_input() {
       sched_yield();
     }
     preemptions_.record_step(now, posix::read_boot_clock());
-  } else if (!send_thread_.run_next_call() && dispatcher_.prepare_sleep()) {
+  } else if (!send_thread_.run_next_call() && poller_.prepare_sleep() &&
+             dispatcher_.prepare_sleep()) {
     pollfd request{poller_.get_descriptor(), POLLIN};
     const timespec timeout =
         posix::make_timespec(std::min(deadline_, dispatcher_.get_resume_time()) - now);

@@ -84,6 +84,7 @@ class EngineLoop {
   MonotonicTime iteration_start_time_;
   MonotonicTime merge_end_time_;  // The end of the latest stall.
   bool is_merging_ = false;       // Input from before merge_end_time_ may remain.
+  bool is_idle_ = false;          // The latest iteration had no work.
   MonotonicTime idle_start_time_;
   std::optional<MonotonicTime> reply_wait_start_time_;  // Set while a request is pending.
   MonotonicTime session_spin_deadline_;

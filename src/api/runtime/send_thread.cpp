@@ -12,11 +12,12 @@ namespace {
 constexpr Duration kLoadWindow = std::chrono::milliseconds(16);
 constexpr Duration kMaxUnpreemptedCall = std::chrono::microseconds(200);
 constexpr Duration kStepTimeResolution = kMaxUnpreemptedCall / 4;
-// An idle step takes about 30 ns, and a yield about 1 µs.
+// A step without a system call takes about 100 ns, and a yield about 1 µs.
 constexpr unsigned kIdleStepsPerYield = 256;
 // The kernel often wakes a thread on the core of its waker. It takes work only once this many
 // consecutive steps, each with a yield, have shown that it has a core to itself.
 constexpr unsigned kProbeStepCount = 256;
+constexpr int kMaxReadsPerSend = 8;
 // An engine is saturated if it runs this many iterations per idle period. Its packets then grow and
 // the share of its calls falls, so the threshold is lowered.
 constexpr std::uint32_t kMinSaturatedIterationCount = 8;
@@ -109,6 +110,20 @@ void SendThread::run_thread() {
   }
 }
 
+// A received packet may have high priority, so reads precede the packets of normal priority. A
+// single packet of high priority precedes them, but not twice in a row. With more, the two
+// alternate.
+bool SendThread::read_ahead() {
+  has_skipped_read_ = !has_skipped_read_ && queue_.get_high_priority_count() == 1;
+  int read_count = 0;
+  if (!has_skipped_read_) {
+    while (read_ahead_.receive_next() && ++read_count < kMaxReadsPerSend &&
+           queue_.get_high_priority_count() == 0) {
+    }
+  }
+  return read_count != 0;
+}
+
 void SendThread::run_calls() {
   MonotonicTime now = posix::read_boot_clock();
   const auto may_run = [&] {
@@ -132,12 +147,12 @@ void SendThread::run_calls() {
     if (now - step_time_.load(std::memory_order_relaxed) >= kStepTimeResolution) {
       step_time_.store(now, std::memory_order_relaxed);
     }
-    const bool has_sent = run_queued_call(hold_time == Duration() ? kNever : now - hold_time);
-    const Duration send_time = has_sent ? posix::read_boot_clock() - now : Duration();
-    // A single packet of high priority precedes the read. If most packets have it, the reads would
-    // starve, and the engine would have to make them.
-    const bool has_worked =
-        (queue_.get_high_priority_count() != 1 && read_ahead_.receive_next()) || has_sent;
+    const bool has_read = read_ahead();
+    const MonotonicTime send_start_time = has_read ? posix::read_boot_clock() : now;
+    const bool has_sent =
+        run_queued_call(hold_time == Duration() ? kNever : send_start_time - hold_time);
+    const Duration send_time = has_sent ? posix::read_boot_clock() - send_start_time : Duration();
+    const bool has_worked = has_read || has_sent;
     if (!has_worked && ++idle_step_count % kIdleStepsPerYield == 0) {
       sched_yield();
     }

@@ -32,6 +32,8 @@ class SendThread {
   bool run_call_while_spinning(MonotonicTime now);
   // The engine's thread sent and woke between the two times.
   void record_direct_calls(MonotonicTime start_time, MonotonicTime end_time);
+  // Whether the thread runs, and has not been preempted.
+  bool is_sending(MonotonicTime now) const;
   // Closes the queue and ends the thread. Idempotent.
   void stop();
 
@@ -50,9 +52,10 @@ class SendThread {
 
   // For `queue_time_limit`, see SendQueue::send_next().
   bool run_queued_call(MonotonicTime queue_time_limit = kNever);
-  bool is_sending(MonotonicTime now) const;
   void update_threshold();
   void run_thread();
+  // Returns whether it has made a recv().
+  bool read_ahead();
   void run_calls();
 
   transport::SendQueue& queue_;
@@ -70,6 +73,7 @@ class SendThread {
       /*max_suspension=*/std::chrono::seconds(8)};
   // A probe delays no packet, so it is repeated soon.
   posix::PreemptionMonitor probe_preemptions_{/*max_suspension=*/std::chrono::milliseconds(80)};
+  bool has_skipped_read_ = false;  // In the previous step.
   WakerPool wakers_;
   std::atomic<State> state_ = State::sleeping;
   std::thread thread_;

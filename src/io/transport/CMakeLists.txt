@@ -5,6 +5,7 @@ interlock_add_component(transport
   LIBRARIES interlock_config interlock_posix OpenSSL::SSL PkgConfig::nettle spdlog::spdlog
             Threads::Threads)
 
-interlock_add_test(transport SOURCES handshake_test.cpp input_merger_test.cpp read_ahead_test.cpp
-                                     record_layer_test.cpp send_queue_test.cpp transport_test.cpp
+interlock_add_test(transport SOURCES byte_ring_test.cpp handshake_test.cpp input_merger_test.cpp
+                                     read_ahead_test.cpp record_layer_test.cpp send_queue_test.cpp
+                                     transport_test.cpp
                    LIBRARIES interlock_transport)

@@ -47,18 +47,36 @@ bool Poller::dispatch(MonotonicTime now) {
   return has_events;
 }
 
+std::size_t Poller::poll_descriptors() {
+  return std::max(epoll_wait(epoll_.get(), ready_events_.data(), kMaxEpollEventCount, 0), 0);
+}
+
 bool Poller::collect_events() {
-  const bool has_ready_channel = read_ahead_.has_ready_channel();
-  std::size_t count = 0;
-  if (has_ready_channel && skippable_poll_count_ != 0) {
-    --skippable_poll_count_;
-  } else {
-    count = std::max(epoll_wait(epoll_.get(), ready_events_.data(), kMaxEpollEventCount, 0), 0);
-    if (has_ready_channel) {
-      count = read_ahead_.remove_input_events(std::span(ready_events_).first(count));
-    }
-    skippable_poll_count_ = count == 0 ? kMaxSkippedPollCount : 0;
+  const bool has_events = complete_events(poll_descriptors());
+  if (has_events) {
+    read_ahead_.set_owner_busy();
+  } else if (read_ahead_.is_owner_busy()) {
+    read_ahead_.try_set_owner_idle();
   }
+  return has_events;
+}
+
+bool Poller::collect_read_ahead_events(MonotonicTime now) {
+  read_ahead_.set_owner_busy();
+  if (now - poll_time_ < kPollInterval) {
+    return complete_events(0);
+  }
+  poll_time_ = now;
+  std::size_t count = poll_descriptors();
+  if (now - socket_poll_time_ < kSocketPollInterval) {
+    count = read_ahead_.remove_input_events(std::span(ready_events_).first(count));
+  } else {
+    socket_poll_time_ = now;
+  }
+  return complete_events(count);
+}
+
+bool Poller::complete_events(std::size_t count) {
   ready_count_ = static_cast<int>(read_ahead_.append_events(ready_events_, count));
   if (has_deferred_input_ && ready_count_ == 0) [[unlikely]] {
     ready_events_[ready_count_++] = {};

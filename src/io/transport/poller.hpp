@@ -60,12 +60,23 @@ class Poller {
   bool dispatch(MonotonicTime now);
   // The two halves of dispatch(). The second must follow if the first returns true.
   bool collect_events();
+  // The same, while another thread keeps reading ahead. It polls only once per kPollInterval, and
+  // mostly leaves the peers' sockets to that thread. prepare_sleep() must precede a sleep.
+  bool collect_read_ahead_events(MonotonicTime now);
+  // Returns false if the other thread has input that get_descriptor() would not report.
+  bool prepare_sleep() { return read_ahead_.try_set_owner_idle(); }
   void dispatch_events(MonotonicTime now);
 
  private:
   static constexpr std::size_t kMaxEpollEventCount = 128;
-  // Consecutive calls without epoll_wait(), while all input comes from read_ahead_.
-  static constexpr int kMaxSkippedPollCount = 3;
+  static constexpr Duration kPollInterval = std::chrono::microseconds(50);
+  // Bounds the wait of input that the other thread does not read. It is below
+  // kMinInputStallDuration, so that every readable socket has an event after a stall.
+  static constexpr Duration kSocketPollInterval = std::chrono::milliseconds(1);
+
+  std::size_t poll_descriptors();
+  // Adds the events that epoll does not report to its `count` events.
+  bool complete_events(std::size_t count);
 
   ReadAhead read_ahead_;
   posix::FileDescriptor epoll_;
@@ -73,7 +84,9 @@ class Poller {
   std::function<void(MonotonicTime)> dispatch_end_callback_;
   std::function<bool(MonotonicTime)> arrival_callback_;
   int ready_count_ = 0;
-  int skippable_poll_count_ = 0;
+  // The latest poll in collect_read_ahead_events(), and the latest that included the sockets.
+  MonotonicTime poll_time_;
+  MonotonicTime socket_poll_time_;
   bool has_deferred_input_ = false;
 };
 

@@ -48,12 +48,6 @@ ReceiveChannel* ReadAhead::take_readable_channel() {
   return nullptr;
 }
 
-bool ReadAhead::has_ready_channel() const {
-  return std::ranges::any_of(channels_, [](const ReceiveChannel* channel) {
-    return channel->state_ == ReceiveChannel::State::ready;
-  });
-}
-
 std::size_t ReadAhead::remove_input_events(std::span<epoll_event> events) const {
   const auto is_channel_input = [this](const epoll_event& event) {
     return event.events == EPOLLIN &&
@@ -64,22 +58,28 @@ std::size_t ReadAhead::remove_input_events(std::span<epoll_event> events) const 
   return std::remove_if(events.begin(), events.end(), is_channel_input) - events.begin();
 }
 
-std::size_t ReadAhead::append_events(std::span<epoll_event> events, std::size_t count) {
-  const auto is_idle = [](const ReceiveChannel* channel) {
-    return channel->state_ == ReceiveChannel::State::idle;
-  };
-  if (count == 0 && is_owner_busy_ && std::ranges::all_of(channels_, is_idle)) {
-    is_owner_busy_ = false;
-  }
+std::size_t ReadAhead::append_events(std::span<epoll_event> events, std::size_t count) const {
   for (ReceiveChannel* channel : channels_) {
-    if (!is_idle(channel) && count < events.size()) {
+    if (channel->has_input() && count < events.size()) {
       events[count++] = {EPOLLIN, {&channel->handler_}};
     }
   }
-  if (count != 0 && !is_owner_busy_) {
+  return count;
+}
+
+void ReadAhead::set_owner_busy() {
+  if (!is_owner_busy()) {
     is_owner_busy_ = true;
   }
-  return count;
+}
+
+bool ReadAhead::try_set_owner_idle() {
+  if (is_owner_busy()) {
+    is_owner_busy_ = false;
+  }
+  return std::ranges::none_of(channels_, [](const ReceiveChannel* channel) {
+    return channel->is_reading_ || channel->has_input();
+  });
 }
 
 // These two first make the other thread release mutex_.
@@ -111,34 +111,39 @@ ReceiveChannel::ReceiveChannel(ReadAhead& read_ahead, PollHandler& handler, int 
 }
 
 Status ReceiveChannel::read_input(ByteQueue& plaintext) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock.owns_lock()) {
+  if (plaintext_.pop_bytes(plaintext)) {
     return {};
   }
-  if (state_ == State::idle) {
-    return receive_plaintext(plaintext);
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || plaintext_.pop_bytes(plaintext)) {
+    return {};
   }
-  state_ = State::idle;
-  plaintext_.move_bytes_to(plaintext);
-  return status_;
+  return status_.is_ok() ? receive_plaintext(plaintext) : status_;
 }
 
+// Bytes pass through these three in this order.
 bool ReceiveChannel::has_unread_input() const {
   int size = 0;
-  return (ioctl(descriptor_, FIONREAD, &size) == 0 && size != 0) || state_ != State::idle;
+  return (ioctl(descriptor_, FIONREAD, &size) == 0 && size != 0) || is_reading_ ||
+         !plaintext_.is_empty();
 }
 
 void ReceiveChannel::read_ahead() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock.owns_lock() || !status_.is_ok() || plaintext_.get_size() >= kReceiveBufferSize) {
+  if (!lock.owns_lock() || !status_.is_ok() || !plaintext_.has_space(kMaxPlaintextSize)) {
     return;
   }
-  // The owner clears its flag and then reads the state, so one thread sees the other's write.
-  state_ = State::reading;
+  // The owner clears its flag and then reads is_reading_, so one thread sees the other's write.
+  is_reading_ = true;
   if (read_ahead_.is_owner_busy_) {
-    status_ = receive_plaintext(plaintext_);
+    status_ = receive_plaintext(decrypted_bytes_);
+    plaintext_.push_bytes(decrypted_bytes_.get_bytes());
+    decrypted_bytes_.clear();
+    if (!status_.is_ok()) {
+      has_failed_.store(true, std::memory_order_relaxed);
+    }
   }
-  state_ = State::ready;
+  is_reading_.store(false, std::memory_order_release);
 }
 
 Status ReceiveChannel::receive_plaintext(ByteQueue& plaintext) {
@@ -153,7 +158,9 @@ Status ReceiveChannel::receive_plaintext(ByteQueue& plaintext) {
     return ciphertext.get_status();
   }
   Status status = reader_.read_data(*ciphertext, plaintext);
-  has_partial_input_.store(reader_.has_partial_record(), std::memory_order_relaxed);
+  if (reader_.has_partial_record() != has_partial_input_.load(std::memory_order_relaxed)) {
+    has_partial_input_.store(reader_.has_partial_record(), std::memory_order_relaxed);
+  }
   return status;
 }
 

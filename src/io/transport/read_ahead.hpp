@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "posix/adaptive_mutex.hpp"
+#include "transport/byte_ring.hpp"
 #include "transport/record_layer.hpp"
 
 namespace interlock::transport {
@@ -31,12 +32,15 @@ class ReadAhead {
   bool receive_next();
 
   // The rest is for the owner.
-  bool has_ready_channel() const;
   // Removes the events of channels that are merely readable, and returns the number of the others.
   std::size_t remove_input_events(std::span<epoll_event> events) const;
   // Appends an event for each channel that is read ahead to the first `count` of `events`, and
-  // returns the new count. After 0, epoll reports every input.
-  std::size_t append_events(std::span<epoll_event> events, std::size_t count);
+  // returns the new count.
+  std::size_t append_events(std::span<epoll_event> events, std::size_t count) const;
+  bool is_owner_busy() const { return is_owner_busy_.load(std::memory_order_relaxed); }
+  void set_owner_busy();
+  // Ends the reading ahead until set_owner_busy(). After true, epoll reports every input.
+  bool try_set_owner_idle();
 
  private:
   friend class ReceiveChannel;
@@ -70,14 +74,20 @@ class ReceiveChannel {
   bool has_unread_input() const;
   // Returns whether bytes have arrived since the last call, and end inside a record.
   bool take_partial_input_flag() {
-    return has_partial_input_.exchange(false, std::memory_order_relaxed);
+    return has_partial_input_.load(std::memory_order_relaxed) &&
+           has_partial_input_.exchange(false, std::memory_order_relaxed);
   }
 
  private:
   friend class ReadAhead;
 
-  enum class State : std::uint8_t { idle, reading, ready };
+  // A recv() can complete a record of 16 KiB that an earlier one has begun.
+  static constexpr std::size_t kMaxPlaintextSize = kReceiveBufferSize + 16 * 1024;
 
+  bool has_input() const {
+    return !plaintext_.is_empty() || has_failed_.load(std::memory_order_relaxed) ||
+           has_partial_input_.load(std::memory_order_relaxed);
+  }
   void read_ahead();
   // Needs mutex_.
   Status receive_plaintext(ByteQueue& plaintext);
@@ -87,11 +97,14 @@ class ReceiveChannel {
   const int descriptor_;
   posix::AdaptiveMutex& socket_mutex_;
   RecordReader& reader_;
-  alignas(64) std::mutex mutex_;  // Guards reader_, and the writes of the members below.
-  // Leaves State::idle before bytes leave the socket. The owner does not sleep until it is back.
-  std::atomic<State> state_ = State::idle;
+  // The owner reads these two in each iteration, and they rarely change.
   std::atomic<bool> has_partial_input_;
-  ByteQueue plaintext_;
+  std::atomic<bool> has_failed_ = false;  // Whether status_ is an error.
+  ByteRing plaintext_;                    // What has been read ahead. Its producer holds mutex_.
+  alignas(64) std::mutex mutex_;          // Guards reader_, and the writes of the members below.
+  // Set before bytes leave the socket, and cleared once has_input() shows them.
+  std::atomic<bool> is_reading_ = false;
+  ByteQueue decrypted_bytes_;
   Status status_;
 };
 

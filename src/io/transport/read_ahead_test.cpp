@@ -48,6 +48,42 @@ TEST_F(ReadAheadTest, LeavesInputOfIdleOwnerInTheSocket) {
   expect_delivery();
 }
 
+TEST_F(ReadAheadTest, OwnerDoesNotSleepWithInputThatHasLeftTheSocket) {
+  send_to_socket("payload");
+  ASSERT_TRUE(read_ahead_.receive_next());
+  EXPECT_FALSE(server_.poller.prepare_sleep());
+  expect_delivery();
+  EXPECT_TRUE(server_.poller.prepare_sleep());
+  send_to_socket("later");
+  EXPECT_FALSE(read_ahead_.receive_next());
+}
+
+TEST_F(ReadAheadTest, OwnerReadsSocketThatOtherThreadNeglects) {
+  const auto dispatch_at = [this](MonotonicTime time) {
+    server_.poller.collect_read_ahead_events(time);
+    server_.poller.dispatch_events(read_time());
+  };
+  const MonotonicTime start_time = read_time();
+  dispatch_at(start_time);
+  send_to_socket("unread");
+  dispatch_at(start_time + 100us);
+  EXPECT_THAT(server_.received_bytes, testing::Not(testing::HasSubstr("unread")));
+  dispatch_at(start_time + 2ms);
+  EXPECT_THAT(server_.received_bytes, testing::HasSubstr("unread"));
+}
+
+TEST_F(ReadAheadTest, ReportsEndOfStreamThatWasReadAhead) {
+  const MonotonicTime time = read_time();
+  server_.poller.collect_read_ahead_events(time);
+  server_.poller.dispatch_events(time);
+  proxy_.reset_connections();
+  while (!read_ahead_.receive_next()) {
+  }
+  EXPECT_TRUE(server_.poller.collect_read_ahead_events(time));
+  server_.poller.dispatch_events(time);
+  EXPECT_TRUE(server_.has_logged("lost the connection"));
+}
+
 TEST_F(ReadAheadTest, DeliversThroughResets) {
   std::atomic<int> receive_count = 0;
   const std::jthread helper([&](const std::stop_token& stop_token) {

@@ -19,13 +19,13 @@ void SendQueue::close() {
     const std::lock_guard lock(mutex_);
     is_open_ = false;
   }
-  while (send_channel(kNever)) {
+  while (send_next()) {
   }
 }
 
-bool SendQueue::send_channel(MonotonicTime queue_time_limit) {
+bool SendQueue::send_next(MonotonicTime queue_time_limit) {
   std::unique_lock lock(mutex_);
-  SendChannel* const next_channel = pop_channel(queue_time_limit);
+  SendChannel* const next_channel = select_channel(queue_time_limit);
   if (next_channel == nullptr) {
     return false;
   }
@@ -33,45 +33,50 @@ bool SendQueue::send_channel(MonotonicTime queue_time_limit) {
   // Once the queue is closed, nobody else would send the bytes that were submitted meanwhile.
   do {
     channel.take_submitted_bytes();
-    set_priority(channel, SendPriority::normal);
     lock.unlock();
     channel.send_taken_bytes();
     lock.lock();
   } while (!is_open() && channel.ciphertext_.is_empty() && !channel.submitted_bytes_.is_empty());
 
-  if (!channel.ciphertext_.is_empty()) {
-    channel.state_ = SendChannel::State::stalled;
-    channel.is_stalled_.store(true, std::memory_order_relaxed);
-    set_priority(channel, SendPriority::normal);
-  } else if (channel.submitted_bytes_.is_empty()) {
+  if (channel.ciphertext_.is_empty()) {
     channel.state_ = SendChannel::State::idle;
   } else {
-    push_channel(channel);
+    channel.state_ = SendChannel::State::stalled;
+    channel.is_stalled_.store(true, std::memory_order_relaxed);
   }
   return true;
 }
 
-SendChannel* SendQueue::pop_channel(MonotonicTime queue_time_limit) {
-  const bool is_oldest_due = oldest_queue_time_.load(std::memory_order_relaxed) < queue_time_limit;
-  const auto overtaker =
-      get_high_priority_count() != 0 && (!is_oldest_due || overtake_count_ < kMaxOvertakeCount)
-          ? std::ranges::find(channels_, SendPriority::high, &SendChannel::priority_)
-          : channels_.end();
-  if (overtaker == channels_.end() && !is_oldest_due) {
-    return nullptr;
+void SendQueue::collect_submissions() {
+  for (SendChannel* channel : channels_) {
+    channel->collect_submissions();
   }
-  SendChannel* const channel = overtaker != channels_.end() ? *overtaker : channels_.front();
-  overtake_count_ = channel == channels_.front() || !is_oldest_due ? 0 : overtake_count_ + 1;
-  ++counts_.packet_count;
-  counts_.high_priority_packet_count += channel->priority_ == SendPriority::high ? 1 : 0;
-  erase_channel(*channel);
-  return channel;
 }
 
-void SendQueue::erase_channel(SendChannel& channel) {
-  std::erase(channels_, &channel);
-  oldest_queue_time_.store(channels_.empty() ? kNever : channels_.front()->queue_time_,
-                           std::memory_order_relaxed);
+SendChannel* SendQueue::select_channel(MonotonicTime queue_time_limit) {
+  collect_submissions();
+  SendChannel* oldest = nullptr;
+  SendChannel* overtaker = nullptr;
+  for (SendChannel* channel : channels_) {
+    const auto is_older_than = [channel](const SendChannel* other) {
+      return other == nullptr || channel->queue_time_ < other->queue_time_;
+    };
+    if (channel->state_ == SendChannel::State::queued) {
+      oldest = is_older_than(oldest) ? channel : oldest;
+      overtaker = channel->priority_ == SendPriority::high && is_older_than(overtaker) ? channel
+                                                                                       : overtaker;
+    }
+  }
+  const bool is_oldest_due = oldest != nullptr && oldest->queue_time_ < queue_time_limit;
+  SendChannel* const channel =
+      is_oldest_due && (overtaker == nullptr || overtake_count_ >= kMaxOvertakeCount) ? oldest
+                                                                                      : overtaker;
+  if (channel != nullptr) {
+    overtake_count_ = channel == oldest || !is_oldest_due ? 0 : overtake_count_ + 1;
+    ++counts_.packet_count;
+    counts_.high_priority_packet_count += channel->priority_ == SendPriority::high ? 1 : 0;
+  }
+  return channel;
 }
 
 SendCounts SendQueue::take_counts() {
@@ -79,40 +84,52 @@ SendCounts SendQueue::take_counts() {
   return std::exchange(counts_, {});
 }
 
-void SendQueue::set_priority(SendChannel& channel, SendPriority priority) {
-  if (std::exchange(channel.priority_, priority) != priority) {
-    high_priority_count_.store(
-        get_high_priority_count() + (priority == SendPriority::high ? 1 : -1),
-        std::memory_order_relaxed);
-  }
-}
-
-void SendQueue::push_channel(SendChannel& channel) {
-  channel.state_ = SendChannel::State::queued;
-  channel.queue_time_ = posix::read_boot_clock();
-  channels_.push_back(&channel);
-  if (channels_.size() == 1) {
-    oldest_queue_time_.store(channel.queue_time_, std::memory_order_relaxed);
-  }
+int SendQueue::get_high_priority_count() {
+  const std::lock_guard lock(mutex_);
+  collect_submissions();
+  return static_cast<int>(
+      std::ranges::count(channels_, SendPriority::high, &SendChannel::priority_));
 }
 
 SendChannel::~SendChannel() { leave_queue(); }
 
-// The only allocation comes first, so that an exception never leaves the channel in State::sending.
-void SendChannel::take_submitted_bytes() {
-  state_ = State::queued;
-  ciphertext_.reserve(submitted_bytes_.get_size() + kMaxEncryptionOverhead);
-  state_ = State::sending;
-  std::swap(taken_bytes_, submitted_bytes_);
+void SendChannel::collect_submissions() {
+  const std::uint32_t count = submission_count_.load(std::memory_order_acquire);
+  if (count == collected_submission_count_ || state_ >= State::sending) {
+    return;
+  }
+  const std::uint32_t first_index = std::exchange(collected_submission_count_, count);
+  queue_.counts_.submission_count += count - first_index;
+  const std::uint32_t high_priority_count = high_priority_count_.load(std::memory_order_relaxed);
+  const bool has_high_priority =
+      std::exchange(collected_high_priority_count_, high_priority_count) != high_priority_count;
+  // The previous send() may have taken these bytes before their count was written.
+  if (state_ == State::idle && !submitted_bytes_.is_empty()) {
+    state_ = State::queued;
+    queue_time_ =
+        submission_times_[first_index % submission_times_.size()].load(std::memory_order_relaxed);
+  }
+  if (has_high_priority && state_ == State::queued) {
+    priority_ = SendPriority::high;
+  }
 }
 
-void SendChannel::encrypt_bytes(ByteQueue& plaintext) {
-  writer_.write_data(plaintext.get_bytes(), ciphertext_);
-  plaintext.clear();
+// The allocations come first, so that an exception never leaves the channel in State::sending.
+void SendChannel::take_submitted_bytes() {
+  state_ = State::queued;
+  submitted_bytes_.pop_bytes(taken_bytes_);
+  ciphertext_.reserve(taken_bytes_.get_size() + kMaxEncryptionOverhead);
+  state_ = State::sending;
+  priority_ = SendPriority::normal;
+}
+
+void SendChannel::encrypt_taken_bytes() {
+  writer_.write_data(taken_bytes_.get_bytes(), ciphertext_);
+  taken_bytes_.clear();
 }
 
 void SendChannel::send_taken_bytes() {
-  encrypt_bytes(taken_bytes_);
+  encrypt_taken_bytes();
   const std::lock_guard lock(socket_mutex_);
   const std::string_view bytes = ciphertext_.get_bytes();
   ciphertext_.consume(
@@ -123,21 +140,22 @@ bool SendChannel::submit_bytes(ByteQueue& plaintext, SendPriority priority) {
   if (plaintext.is_empty()) {
     return !is_stalled_.load(std::memory_order_relaxed);
   }
-  if (!queue_.is_open()) {
+  if (!queue_.is_open() || is_stalled_.load(std::memory_order_relaxed) ||
+      !submitted_bytes_.has_space(plaintext.get_size())) {
     return false;
   }
-  const std::lock_guard lock(queue_.mutex_);
-  if (!queue_.is_open() || state_ == State::stalled ||
-      submitted_bytes_.get_size() + plaintext.get_size() > kMaxSubmittedSize) {
-    return false;
+  if (!has_submitted_) [[unlikely]] {
+    const std::lock_guard lock(queue_.mutex_);
+    queue_.channels_.push_back(this);
+    has_submitted_ = true;
   }
-  has_submitted_ = true;
-  ++queue_.counts_.submission_count;
-  plaintext.move_bytes_to(submitted_bytes_);
-  queue_.set_priority(*this, std::max(priority_, priority));
-  if (state_ == State::idle) {
-    queue_.push_channel(*this);
-  }
+  submitted_bytes_.push_bytes(plaintext.get_bytes());
+  plaintext.clear();
+  own_high_priority_count_ += priority == SendPriority::high ? 1 : 0;
+  submission_times_[own_submission_count_ % submission_times_.size()].store(
+      posix::read_boot_clock(), std::memory_order_relaxed);
+  high_priority_count_.store(own_high_priority_count_, std::memory_order_relaxed);
+  submission_count_.store(++own_submission_count_, std::memory_order_release);
   return true;
 }
 
@@ -151,8 +169,10 @@ bool SendChannel::leave_queue() {
     sched_yield();
     lock.lock();
   }
-  queue_.erase_channel(*this);
-  queue_.set_priority(*this, SendPriority::normal);
+  std::erase(queue_.channels_, this);
+  collected_submission_count_ = own_submission_count_;
+  collected_high_priority_count_ = own_high_priority_count_;
+  priority_ = SendPriority::normal;
   state_ = State::idle;
   is_stalled_.store(false, std::memory_order_relaxed);
   return true;
@@ -162,7 +182,8 @@ void SendChannel::reclaim_bytes(ByteQueue& output) {
   if (!leave_queue()) {
     return;
   }
-  encrypt_bytes(submitted_bytes_);
+  submitted_bytes_.pop_bytes(taken_bytes_);
+  encrypt_taken_bytes();
   ciphertext_.move_bytes_to(output);
 }
 

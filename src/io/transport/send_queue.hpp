@@ -1,12 +1,14 @@
 // Lets another thread encrypt and send for a node's connections.
 #pragma once
 
+#include <array>
 #include <atomic>
-#include <deque>
+#include <vector>
 
 #include "base/byte_queue.hpp"
 #include "base/time.hpp"
 #include "posix/adaptive_mutex.hpp"
+#include "transport/byte_ring.hpp"
 #include "transport/record_layer.hpp"
 #include "transport/send_priority.hpp"
 
@@ -21,7 +23,8 @@ struct SendCounts {
 };
 
 // The channels that have bytes to send, by priority and then by age. It starts closed, and then
-// accepts nothing. Whoever opens it calls send_next() until it closes it. Thread-safe.
+// accepts nothing. Whoever opens it calls send_next() until it closes it. A submission takes no
+// lock and can cross close(), so the owner calls send_next() too, before it sleeps. Thread-safe.
 class SendQueue {
  public:
   // The oldest channel is sent after at most this many others, whatever their priority.
@@ -34,37 +37,24 @@ class SendQueue {
 
   // Makes one send() for the next channel. Returns false if there is none. Never blocks. A channel
   // of normal priority counts only if it was queued before `queue_time_limit`, on the boot clock.
-  bool send_next(MonotonicTime queue_time_limit = kNever) {
-    return has_channel(queue_time_limit) && send_channel(queue_time_limit);
-  }
+  bool send_next(MonotonicTime queue_time_limit = kNever);
   // Returns the counts since the previous call.
   SendCounts take_counts();
   // Returns the number of channels whose unsent bytes have SendPriority::high.
-  int get_high_priority_count() const {
-    return high_priority_count_.load(std::memory_order_relaxed);
-  }
+  int get_high_priority_count();
 
  private:
   friend class SendChannel;
 
-  bool has_channel(MonotonicTime queue_time_limit) const {
-    return get_high_priority_count() != 0 ||
-           oldest_queue_time_.load(std::memory_order_relaxed) < queue_time_limit;
-  }
-  bool send_channel(MonotonicTime queue_time_limit);
-  // These four need mutex_.
-  SendChannel* pop_channel(MonotonicTime queue_time_limit);
-  void erase_channel(SendChannel& channel);
-  void push_channel(SendChannel& channel);
-  void set_priority(SendChannel& channel, SendPriority priority);
+  // These two need mutex_.
+  void collect_submissions();
+  SendChannel* select_channel(MonotonicTime queue_time_limit);
 
   // Guards this queue and its channels. It is not held during send().
   alignas(64) posix::AdaptiveMutex mutex_;
-  std::atomic<MonotonicTime> oldest_queue_time_ = kNever;  // Of the first of channels_.
-  std::atomic<int> high_priority_count_ = 0;
-  int overtake_count_ = 0;  // Of the first of channels_.
+  int overtake_count_ = 0;  // Of the oldest channel.
   SendCounts counts_;
-  std::deque<SendChannel*> channels_;
+  std::vector<SendChannel*> channels_;  // All that have had a submission since their last reclaim.
   // The owner reads it in each iteration, so it shares no cache line with the fields above.
   alignas(64) std::atomic<bool> is_open_ = false;
 };
@@ -74,9 +64,8 @@ class SendQueue {
 //
 // Invariants:
 //   1. The stream continues with ciphertext_, taken_bytes_, submitted_bytes_ and the owner's
-//   output.
-//   2. In State::sending, writer_, ciphertext_ and taken_bytes_ belong to the sending thread. In
-//      any other state taken_bytes_ is empty.
+//      output.
+//   2. In State::sending, writer_, ciphertext_ and taken_bytes_ belong to the sending thread.
 //   3. The owner uses writer_ only between reclaim_bytes() and the next submit_bytes().
 //
 // Its methods belong to one thread at a time. It is destroyed before its socket is closed.
@@ -102,14 +91,13 @@ class SendChannel {
 
   enum class State : std::uint8_t { idle, queued, sending, stalled };
 
-  // Beyond this the sending thread is behind, or is not running.
-  static constexpr std::size_t kMaxSubmittedSize = 32 * 1024;
-  // Of that many bytes: the headers and tags of their records, each of which may update the key.
+  // Of a full ring: the headers and tags of its records, each of which may update the key.
   static constexpr std::size_t kMaxEncryptionOverhead = 256;
 
-  // Needs the queue's mutex.
+  // These two need the queue's mutex.
+  void collect_submissions();
   void take_submitted_bytes();
-  void encrypt_bytes(ByteQueue& plaintext);
+  void encrypt_taken_bytes();
   void send_taken_bytes();
   // Waits for a send() in progress. Returns whether the channel may have unsent bytes.
   bool leave_queue();
@@ -120,11 +108,22 @@ class SendChannel {
   alignas(64) bool has_submitted_ = false;  // Since the last reclaim_bytes().
   // Set in State::stalled. The owner reads it after each input, and state_ would be a cache miss.
   std::atomic<bool> is_stalled_ = false;
-  // These four are guarded by the queue's mutex.
+  // When it is full, the sending thread is behind, or is not running.
+  ByteRing submitted_bytes_;
+  // The owner's copies of the counts below, since reading those would be a cache miss.
+  std::uint32_t own_submission_count_ = 0;
+  std::uint32_t own_high_priority_count_ = 0;
+  // The owner writes these three after submitted_bytes_, and submission_count_ last.
+  // The times are those of the latest submissions, by their index.
+  alignas(64) std::array<std::atomic<MonotonicTime>, 4> submission_times_;
+  std::atomic<std::uint32_t> high_priority_count_ = 0;
+  std::atomic<std::uint32_t> submission_count_ = 0;
+  // These are guarded by the queue's mutex.
   alignas(64) State state_ = State::idle;
-  SendPriority priority_ = SendPriority::normal;  // The highest of submitted_bytes_.
+  SendPriority priority_ = SendPriority::normal;  // The highest of the collected submissions.
   MonotonicTime queue_time_;
-  ByteQueue submitted_bytes_;
+  std::uint32_t collected_submission_count_ = 0;
+  std::uint32_t collected_high_priority_count_ = 0;
   alignas(64) posix::AdaptiveMutex socket_mutex_;
   alignas(64) ByteQueue taken_bytes_;
   ByteQueue ciphertext_;
