@@ -124,6 +124,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Spinning and waking](spinning.md) | In force |
 | [Thousands of blocking sessions under load](wake-order.md) | In force |
 | [The send thread](send-thread.md) | In force |
+| [Rings between the engine and the send thread](socket-handoff.md) | In force |
 | [Requests per engine thread](engine-throughput.md) | In force |
 | [The engine's instructions per attempt](engine-instructions.md) | In force |
 | [Engine shards](engine-shards.md) | Rejected: one engine per node |
@@ -202,6 +203,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Where a request of `national` spends its time](national-steady-latency.md) | Record |
 | [`national` at full size](national-at-size.md) | Record |
 | [Where the time goes: `national` on 16 machines](where-the-time-goes.md) | Record |
+| [`national` on 16 machines, 0.6.0 against 0.5.0](sixteen-machines-0.6.0.md) | Record |
 | [Slow runs without a fault](slow-runs-without-fault.md) | Record |
 | [Measurements of commit abe284a](measurements-abe284a.md) | Record |
 | [Measurements of commit 89dadcf](measurements-89dadcf.md) | Record |

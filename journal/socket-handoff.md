@@ -1,0 +1,1 @@
+# Rings between the engine and the send thread
