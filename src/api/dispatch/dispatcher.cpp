@@ -4,6 +4,7 @@
 
 #include "base/retry_cause.hpp"
 #include "dispatch/operation_executor.hpp"
+#include "dispatch/operation_prefetch.hpp"
 #include "posix/clock.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
@@ -423,10 +424,15 @@ std::size_t Dispatcher::run_round() {
     if (client.reader.has_submissions()) {
       connection.activity_time = context_.now;
       client.reader.begin_round();
+      const bool are_records_cold =
+          context_.engine.get_transaction_count() >= kMinColdTransactionCount;
       for (OperationReader::Submission submission;
            count < max_count && client.reader.take_submission(submission); ++count) {
         if (!client.is_revoked) [[likely]] {
           context_.active_sessions.activate_session(*submission.session);
+        }
+        if (are_records_cold) {
+          prefetch_upcoming_operations(context_.engine, client);
         }
         prefetch_next_request(context_.engine, client);
         update_wake_rank(context_.now, submission.session->port, submission.operation);

@@ -69,7 +69,7 @@ class OperationReader {
   // Returns false at the end of the round.
   bool take_submission(Submission& submission);
   // The session of the next submission, or null.
-  const SessionState* get_next_session() const {
+  SessionState* get_next_session() const {
     return ready_sessions_.empty() ? nullptr : ready_sessions_.front();
   }
 

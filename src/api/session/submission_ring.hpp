@@ -129,6 +129,30 @@ class SubmissionReader {
     return {&ring_.bytes[offset_ + sizeof(Operation)], operation.payload_size};
   }
 
+  // Unless an earlier call has covered the next operation, calls visit(operation) for up
+  // to `max_count` operations from it. Like peek_payload(), they serve only as hints.
+  template <typename Visitor>
+  void visit_upcoming_operations(std::size_t max_count, Visitor&& visit) {
+    if (visited_position_ > position_) {
+      return;
+    }
+    visited_position_ = position_;
+    for (std::size_t offset = offset_;
+         max_count != 0 && visited_position_ < end_position_ && offset < SubmissionRing::kCapacity;
+         --max_count) {
+      Operation operation;
+      std::memcpy(&operation, &ring_.bytes[offset], sizeof(operation));
+      if (operation.payload_size > kMaxOperationPayloadSize ||
+          operation.type == OperationType::padding) {
+        return;
+      }
+      visit(operation);
+      const std::size_t size = SubmissionRing::get_record_size(operation.payload_size);
+      visited_position_ += size;
+      offset += size;
+    }
+  }
+
   // Consumes `operation`, which peek_operation() has copied, and returns its payload.
   std::string_view take_payload(const Operation& operation, PayloadBuffer& buffer) {
     copy_bytes(peek_payload(operation), buffer.data());
@@ -163,6 +187,7 @@ class SubmissionReader {
   std::uint64_t end_position_ = 0;
   std::size_t offset_ = 0;  // position_ modulo the capacity.
   std::size_t prefetch_end_offset_ = 0;
+  std::uint64_t visited_position_ = 0;  // See visit_upcoming_operations().
 };
 
 }  // namespace interlock::detail

@@ -90,6 +90,12 @@ class Engine {
   bool is_prepared(TransactionHandle transaction) const;
   // Starts to load the cache lines that a request for `name` reads first. Accepts any values.
   void prefetch_records(TransactionHandle transaction, std::string_view name) const;
+  // The same for the records at `locks`, and for `transactions` with the ends of their lists of
+  // locks. For the first `ending_count` of those, it loads further locks, and passes their notice
+  // contexts to `visit_context`.
+  void prefetch_batch(std::span<const PoolIndex> locks,
+                      std::span<const TransactionHandle> transactions, std::size_t ending_count,
+                      const std::function<void(void*)>& visit_context) const;
   Result<LockId> request_lock(const LockRequest& request);
   Result<HoldResult> request_at_least(const LockRequest& request);
   Status request_conversion(LockId lock, Mode mode, const RequestOptions& options,

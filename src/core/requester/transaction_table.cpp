@@ -1,5 +1,7 @@
 #include "requester/transaction_table.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 namespace interlock {
 namespace {
 
@@ -7,6 +9,7 @@ namespace {
 constexpr std::uint32_t kMaxUnindexedLockCount = 32;
 constexpr std::uint64_t kNonTransactionalLockOrigin = std::uint64_t{1} << 32;
 constexpr int kWrapCountShift = 33;
+constexpr std::uint32_t kMaxPrefetchStepCount = 12;
 
 std::uint64_t compute_index_hash(PoolIndex transaction, std::string_view name, RangeView range) {
   return HashedName(name).hash + (range.is_whole() ? 0 : HashedName(range.get_bytes()).hash) +
@@ -72,6 +75,52 @@ void TransactionTable::prefetch_slot(TransactionHandle handle, std::string_view 
   if (const PoolIndex transaction = find_transaction(handle);
       transaction != 0 && records_[transaction].is_indexed) {
     name_index_.prefetch_slot(compute_index_hash(transaction, name, {}));
+  }
+}
+
+// Each step advances all lists, from both ends, so that their cache misses overlap.
+void TransactionTable::prefetch_transactions(
+    std::span<const TransactionHandle> handles, std::size_t ending_count,
+    const std::function<void(void*)>& visit_context) const {
+  struct Cursor {
+    PoolIndex forward = 0;
+    PoolIndex backward = 0;
+    std::uint32_t step_count = 0;
+    bool is_ending = false;
+  };
+  for (const TransactionHandle handle : handles) {
+    records_.prefetch_record(get_record_index(handle));
+    if (records_.contains(get_record_index(handle))) {
+      prefetch_cache_line(&records_[get_record_index(handle)].notice_target);
+    }
+  }
+  boost::container::small_vector<Cursor, 32> cursors;
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    const PoolIndex transaction = find_transaction(handles[index]);
+    if (const PoolIndex front =
+            transaction != 0 ? records_[transaction].granted_locks.get_front() : 0) {
+      locks_.prefetch_record(front);
+      const std::uint32_t step_count =
+          std::min(records_[transaction].lock_count / 2 + 1, kMaxPrefetchStepCount);
+      cursors.push_back(
+          {front, front, index < ending_count ? step_count : 1, index < ending_count});
+    }
+  }
+  for (std::uint32_t step = 0; step < kMaxPrefetchStepCount; ++step) {
+    for (Cursor& cursor : cursors) {
+      if (step >= cursor.step_count) {
+        continue;
+      }
+      const LockRecord& backward = locks_[cursor.backward];
+      locks_.prefetch_record(cursor.backward = backward.links.previous);
+      if (cursor.is_ending) {
+        const LockRecord& forward = locks_[cursor.forward];
+        locks_.prefetch_record(cursor.forward = forward.links.next);
+        visit_context(forward.notice_context);
+        visit_context(backward.notice_context);
+      }
+    }
+    cursors.resize(std::min(cursors.size(), ending_count));  // The others need one step.
   }
 }
 

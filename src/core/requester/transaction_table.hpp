@@ -1,6 +1,8 @@
 // This node's transactions, and the locks of each.
 #pragma once
 
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "base/name.hpp"
@@ -43,6 +45,9 @@ class TransactionTable {
   std::vector<PoolIndex> list_active_locks(PoolIndex transaction, std::size_t max_count) const;
   // Starts to load the slot that a new lock on `name` takes in the index. Accepts any `handle`.
   void prefetch_slot(TransactionHandle handle, std::string_view name) const;
+  // See Engine::prefetch_batch().
+  void prefetch_transactions(std::span<const TransactionHandle> handles, std::size_t ending_count,
+                             const std::function<void(void*)>& visit_context) const;
 
   // A lock outside any transaction has a transaction ID of its own, which contains its lock ID.
   // Unlike that, it is never reused, since an orphan keeps it beyond the end of the record.
