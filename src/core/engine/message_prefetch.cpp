@@ -56,7 +56,6 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const LockTable
     const HashedName name(read_first_field<Route>(frame).name);
     serving.master.get_resources().prefetch_slot(name.hash);
     serving.directory.prefetch_entry(name);
-    serving.takeover.prefetch_records(name.hash);
     return name.hash;
   }
   if (has_master_handle(frame)) {
@@ -88,7 +87,11 @@ PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& t
   const Master& master = serving.master;
   const Pool<MasterLock>& locks = master.get_queues().get_locks();
   if (is_routed(message.frame)) {
-    return master.get_resources().prefetch_record(message.key);
+    const PoolIndex resource = master.get_resources().prefetch_record(message.key);
+    if (resource == 0) {
+      serving.takeover.prefetch_records(message.key);
+    }
+    return resource;
   }
   if (has_master_handle(message.frame) && locks.contains(message.key)) {
     master.get_resources().get_records().prefetch_record(locks[message.key].resource);
