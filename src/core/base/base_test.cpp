@@ -140,36 +140,74 @@ TEST(TextTest, EscapesControlBytes) {
   EXPECT_EQ(escape_bytes(std::string_view("a\\\n\x1b\0\xff", 6)), R"(a\\\x0a\x1b\x00\xff)");
 }
 
-TEST(BackgroundPacerTest, PausesForTwiceTheDurationOfASlice) {
-  using namespace std::chrono_literals;
-  const MonotonicTime start_time(1h);
-  BackgroundPacer pacer;
-  pacer.record_slice(start_time);
-  pacer.record_readiness(start_time);  // In the slice's own iteration.
-  pacer.record_readiness(start_time + 1ms);
-  pacer.record_readiness(start_time + 2ms);
-  EXPECT_EQ(pacer.get_next_time(), start_time + 3ms);
+class BackgroundPacerTest : public testing::Test {
+ protected:
+  using Microseconds = std::chrono::microseconds;
+
+  void run_iterations(Duration length, int requests_per_iteration) {
+    for (int count = 0; count < 1000; ++count) {
+      pacer_.record_iteration(now_ += length, request_count_ += requests_per_iteration);
+    }
+  }
+  Duration get_remote_interval() {
+    pacer_.record_slice();
+    return pacer_.get_next_time(/*is_remote=*/true) - now_;
+  }
+
+  BackgroundPacer pacer_;
+  MonotonicTime now_{std::chrono::hours(1)};
+  std::uint64_t request_count_ = 0;
+};
+
+TEST_F(BackgroundPacerTest, PausesForTwiceTheIterationOfASlice) {
+  const MonotonicTime start_time = now_;
+  pacer_.record_iteration(start_time, 0);
+  pacer_.record_slice();
+  for (const int offset_us : {0, 1000, 2500}) {
+    pacer_.record_iteration(start_time + Microseconds(offset_us), 0);
+  }
+  EXPECT_EQ(pacer_.get_next_time(/*is_remote=*/false), start_time + Microseconds(3000));
 }
 
-TEST(BackgroundPacerTest, PacesOnlyBusyNodeAndYieldsToLongIterations) {
-  using std::chrono::microseconds;
-  BackgroundPacer pacer;
-  MonotonicTime now;
-  std::uint64_t request_count = 0;
-  // Returns the time from one slice to the next.
-  const auto run_iterations = [&](Duration length, int requests_per_iteration) {
-    for (int count = 0; count < 1000; ++count) {
-      pacer.record_iteration(now += length, request_count += requests_per_iteration);
-    }
-    pacer.record_slice(now);
-    return pacer.is_busy() ? pacer.get_next_time() - now : Duration();
-  };
-  EXPECT_EQ(run_iterations(microseconds(500), 1), Duration());
-  const Duration short_interval = run_iterations(microseconds(30), 3);
-  EXPECT_GT(short_interval, microseconds(100));
-  EXPECT_GT(run_iterations(microseconds(300), 30), 9 * short_interval);
-  EXPECT_LE(run_iterations(microseconds(30'000), 3000), microseconds(4000));
-  EXPECT_EQ(run_iterations(microseconds(30), 0), Duration());
+TEST_F(BackgroundPacerTest, PacesOnlyBusyNodeAndYieldsToLongIterations) {
+  run_iterations(Microseconds(500), 1);
+  EXPECT_FALSE(pacer_.is_busy());
+  run_iterations(Microseconds(20), 2);
+  EXPECT_TRUE(pacer_.is_busy());
+  const Duration short_interval = get_remote_interval();
+  EXPECT_GT(short_interval, Microseconds(500));
+  run_iterations(Microseconds(200), 20);
+  EXPECT_GT(get_remote_interval(), 9 * short_interval);
+  run_iterations(Microseconds(30'000), 3000);
+  EXPECT_EQ(get_remote_interval(), Microseconds(8000));
+  run_iterations(Microseconds(30), 0);
+  EXPECT_FALSE(pacer_.is_busy());
+}
+
+TEST_F(BackgroundPacerTest, AnnouncesLastingLoadButNoSleepOrSingleStall) {
+  run_iterations(Microseconds(500), 1);
+  EXPECT_EQ(pacer_.take_announcement(), std::nullopt);
+  run_iterations(Microseconds(10), 1);
+  EXPECT_EQ(pacer_.take_announcement(), std::nullopt);
+  pacer_.record_iteration(now_ += Microseconds(50'000), request_count_ += 5000);
+  EXPECT_LE(pacer_.take_announcement(), Microseconds(1200));
+  run_iterations(Microseconds(200), 20);
+  EXPECT_EQ(pacer_.take_announcement(), Microseconds(6400));
+  EXPECT_EQ(pacer_.take_announcement(), std::nullopt);
+}
+
+TEST_F(BackgroundPacerTest, FollowsHighestAnnouncementUntilItExpires) {
+  run_iterations(Microseconds(10), 1);
+  const Duration min_interval = get_remote_interval();
+  for (const Duration interval : {Duration(3'000'000), Duration(1'000'000), Duration::min()}) {
+    pacer_.record_announcement(now_, interval);
+  }
+  EXPECT_EQ(get_remote_interval(), Microseconds(3000));
+  EXPECT_EQ(pacer_.get_next_time(/*is_remote=*/false), now_);
+  pacer_.record_announcement(now_, Duration::max());
+  EXPECT_EQ(get_remote_interval(), Microseconds(8000));
+  run_iterations(Microseconds(10), 1);
+  EXPECT_EQ(get_remote_interval(), min_interval);
 }
 
 TEST(IndexSetTest, ScansInSlicesWhileIndexesChange) {

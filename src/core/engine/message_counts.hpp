@@ -4,6 +4,7 @@
 #include "protocol/handover_messages.hpp"
 #include "protocol/lock_messages.hpp"
 #include "protocol/outbox.hpp"
+#include "protocol/pacing_messages.hpp"
 #include "protocol/takeover_messages.hpp"
 
 namespace interlock {
@@ -26,7 +27,8 @@ inline void add_message_counts(const Outbox& outbox, Statistics& statistics) {
       LookupMessage, LookupReply, SuspendMessage, SuspendReply, ResumeMessage, TransferMessage,
       RebindMessage, RestoreMessage, BoundMessage, RestoreDemandMessage, RestoreDemandDoneMessage,
       GuardDemandMessage, GuardDemandDoneMessage, WitnessResetMessage, RestorationDoneMessage,
-      WitnessCompleteMessage, DepartedRecordMessage, DepartedRecordsCompleteMessage>(outbox);
+      RestorePacingMessage, WitnessCompleteMessage, DepartedRecordMessage,
+      DepartedRecordsCompleteMessage>(outbox);
   statistics.sent_witness_message_count =
       count_sent_messages<WitnessRecordMessage, WitnessAcknowledgementMessage>(outbox);
 }

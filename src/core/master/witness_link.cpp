@@ -188,16 +188,16 @@ void WitnessLink::run_slice() {
         });
     return;
   }
-  lock_cursor_ = run_sparse_scan(queues_.get_locks(), lock_cursor_,
-                                 context_.get_background_slice_size(), [this](PoolIndex lock) {
-                                   const MasterLock& record = queues_.get_lock(lock);
-                                   const bool has_record = record.owner == context_.self &&
-                                                           !make_witness_record(lock).is_empty();
-                                   if (has_record && needs_synchronization(record.resource)) {
-                                     report_change(lock);
-                                   }
-                                   return has_record;
-                                 });
+  lock_cursor_ = run_sparse_scan(
+      queues_.get_locks(), lock_cursor_, context_.slice_size, [this](PoolIndex lock) {
+        const MasterLock& record = queues_.get_lock(lock);
+        const bool has_record =
+            record.owner == context_.self && !make_witness_record(lock).is_empty();
+        if (has_record && needs_synchronization(record.resource)) {
+          report_change(lock);
+        }
+        return has_record;
+      });
   if (!lock_cursor_) {
     is_synchronizing_ = false;
     unsynchronized_shards_.reset();

@@ -40,7 +40,16 @@ class Rebuild {
   bool has_background_work() const {
     return can_restore_locks() || roles_.serving.has_background_work();
   }
-  // With `is_paced`, it also burdens the other members as little as possible.
+  // Whether the next background slice restores locks at other members.
+  bool can_restore_locks() const {
+    return step_ == Step::restoring_locks && restorer_.can_restore_lost_locks();
+  }
+  // Whether it would follow one that is unanswered. Only the pacing then keeps the slices from
+  // queueing at their masters, ahead of requests.
+  bool awaits_restored_locks() const {
+    return can_restore_locks() && restorer_.has_unanswered_batch();
+  }
+  // With `is_paced`, it restores fewer locks.
   void run_background_slice(bool is_paced);
 
   bool is_complete() const { return step_ == Step::complete; }
@@ -80,9 +89,6 @@ class Rebuild {
 
   NodeMask get_barrier_nodes() const {
     return context_.view.get_serving_nodes() | get_node_bit(context_.get_local_node());
-  }
-  bool can_restore_locks() const {
-    return step_ == Step::restoring_locks && restorer_.can_restore_lost_locks();
   }
   std::size_t count_unfenced_departures(const View& view) const;
   void replicate_bounds();

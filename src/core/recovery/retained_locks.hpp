@@ -46,6 +46,8 @@ class RetainedLocks {
   bool is_departed(PoolIndex lock) const {
     return !context_.view.contains(queues_.get_lock(lock).owner);
   }
+  // Takes O(1).
+  bool may_have_departed_lock(const Resource& resource) const;
 
   NodeContext& context_;
   Master& master_;

@@ -8,6 +8,7 @@
 #include "protocol/direct_grant_messages.hpp"
 #include "protocol/handover_messages.hpp"
 #include "protocol/lock_messages.hpp"
+#include "protocol/pacing_messages.hpp"
 #include "protocol/persistent_lock_messages.hpp"
 #include "protocol/query_messages.hpp"
 #include "protocol/retained_lock_messages.hpp"
@@ -36,6 +37,6 @@ using EngineMessages = boost::mp11::mp_list<
     deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
     deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
     deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery,
-    RestoreRefusedMessage>;
+    RestoreRefusedMessage, RestorePacingMessage>;
 
 }  // namespace interlock
