@@ -25,7 +25,7 @@ class RetainedLocks {
   // Brings the departed owners' locks on `resource` up to date, which may erase it.
   void update_resource(PoolIndex resource);
 
-  bool has_urgent_work() const { return request_cursor_.has_value(); }
+  bool has_urgent_work() const { return unscanned_request_count_ != 0; }
   void run_urgent_slice();
   // The restoration goes first, since a second failure costs more until it has ended.
   bool has_background_work() const { return cursor_ && reports_.have_serving_members_reported(); }
@@ -55,8 +55,8 @@ class RetainedLocks {
   const LockQueues& queues_ = master_.get_queues();
   const ReportTable& reports_;
   ScanCursor cursor_;  // Over the locks. While it is empty, every resource is up to date.
-  ScanCursor request_cursor_;
-  IndexSet updated_resources_;  // Since begin_scan().
+  std::uint32_t unscanned_request_count_ = 0;  // The lowest slots of the requests' pool.
+  IndexSet updated_resources_;                 // Since begin_scan().
   StalledRequestSet stalled_requests_;
 };
 

@@ -1,8 +1,13 @@
-// The background restoration of a member that is busy enough to pace it.
+// A background restoration that lasts for many round trips.
 #include "simulator/tests/takeover_fixture.hpp"
 
 namespace interlock::simulator {
 namespace {
+
+ClusterOptions make_slow_options(ClusterOptions options) {
+  options.network.min_delay = options.network.max_delay = 3ms;
+  return options;
+}
 
 class PacedRebuildTest : public TakeoverTest {
  protected:
@@ -10,12 +15,7 @@ class PacedRebuildTest : public TakeoverTest {
   static constexpr std::uint64_t kLostLockCount = 1600;
   static constexpr std::uint64_t kBatchSize = 8;  // With slice_size=32.
 
-  static ClusterOptions make_slow_options() {
-    ClusterOptions options = make_options();
-    options.network.min_delay = options.network.max_delay = 3ms;
-    return options;
-  }
-  PacedRebuildTest() : TakeoverTest(make_slow_options()) {
+  PacedRebuildTest() : TakeoverTest(make_slow_options(make_options())) {
     for (std::uint64_t index = 0; index < kLostLockCount; ++index) {
       request_unchecked_lock(kBusyNode, make_name(), Mode::PR);
     }
@@ -99,6 +99,44 @@ TEST_F(PacedRebuildTest, RestoresUnansweredBatchesAfterSecondCrash) {
            cluster_.get_engine(2).get_statistics().mastered_lock_count;
   };
   EXPECT_TRUE(run_load_until([&] { return count_mastered_locks() == kLostLockCount; }, 500ms));
+}
+
+class LongRebuildTest : public TakeoverTest {
+ protected:
+  LongRebuildTest() : TakeoverTest(make_slow_options(make_options())) {}
+};
+
+// The end of the freeze queues each deferred request again, behind a lock that has just ended.
+TEST_F(LongRebuildTest, RequestsQueuedDuringScanDoNotAwaitBackgroundWork) {
+  std::vector<std::string> names(300);
+  for (std::string& name : names) {
+    name = make_name();
+    request_unchecked_lock(kFailingNode, name, Mode::EX);
+  }
+  for (int index = 0; index < 8000; ++index) {
+    request_unchecked_lock(1, make_name(), Mode::PR);
+  }
+  cluster_.run_for(100ms);
+  const std::array members{cluster_.get_member(2), cluster_.get_member(kFailingNode)};
+  injector_.crash_node(2, true);
+  injector_.crash_node(kFailingNode, true);
+  cluster_.wait_until([this] { return get_view().departures.size() == 2; });
+  for (int index = 0; index < 100; ++index) {
+    request_unchecked_lock(1, make_name(), Mode::PR);  // These are granted, and free their slots.
+  }
+  for (const std::string& name : names) {
+    request_unchecked_lock(1, name, Mode::PR);
+  }
+  cluster_.run_for(500ms);
+  ASSERT_EQ(cluster_.get_engine(1).get_pending_request_count(), 400);
+
+  for (const MemberId member : members) {
+    client_.complete_recovery(0, member);
+  }
+  cluster_.run_for(100ms);
+
+  ASSERT_EQ(cluster_.get_engine(0).get_rebuild_progress().phase, RebuildPhase::restoring);
+  EXPECT_EQ(cluster_.get_engine(1).get_pending_request_count(), 0);
 }
 
 }  // namespace
