@@ -394,6 +394,11 @@ std::uint32_t get_protocol_version(Node& node) {
 
 void begin_leave(Node& node) { HandleAccess::get_runtime(node).begin_leave(); }
 
+void report_core_shortage(Node& node, Duration duration) {
+  HandleAccess::get_runtime(node).get_threads().record_core_shortage(posix::read_boot_clock() +
+                                                                     duration);
+}
+
 bool run_on_engine_thread(Node& node, const std::function<void(const OperationRunner&)>& function) {
   return HandleAccess::get_runtime(node).run_client_calls(function);
 }

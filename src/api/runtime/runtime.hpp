@@ -43,6 +43,8 @@ class Runtime {
   // Implements the open_server_lockspace() of server_hooks.hpp.
   Result<std::shared_ptr<Client>> add_embedded_client(LockspaceId lockspace);
 
+  posix::ThreadGroup& get_threads() { return *threads_; }
+
   void begin_leave() { loop_.request_leave(); }
   // Implements Node::leave(). Returns once the engine thread has exited.
   Status leave();

@@ -128,7 +128,7 @@ void SendThread::run_calls() {
   MonotonicTime now = posix::read_boot_clock();
   const auto may_run = [&] {
     return state_ == State::running && !posix::ThreadGroup::is_thread_boosted() &&
-           !preemptions_.is_core_shared(now);
+           !posix::ThreadGroup::has_core_shortage(now) && !preemptions_.is_core_shared(now);
   };
   for (unsigned step_count = 0; step_count < kProbeStepCount;) {
     if (!may_run() || probe_preemptions_.is_core_shared(now)) {

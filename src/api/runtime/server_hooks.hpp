@@ -38,6 +38,9 @@ std::uint32_t get_protocol_version(Node& node);
 // event `fenced` follows, and the caller then calls Node::leave().
 void begin_leave(Node& node);
 
+// The socket's clients need every core for `duration`, so the send thread does not run meanwhile.
+void report_core_shortage(Node& node, Duration duration);
+
 // Runs the operations that have been submitted. Afterwards their immediate events can be polled.
 using OperationRunner = std::function<void()>;
 // Runs `function` on the engine's thread and waits for it, so that a chain of dependent calls costs

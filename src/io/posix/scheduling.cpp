@@ -63,6 +63,12 @@ std::size_t get_allowed_cpu_count() {
   return ::sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
 
+std::int64_t read_preemption_count() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
+
 bool has_default_policy(pid_t thread_id) {
   return (::sched_getscheduler(thread_id) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER;
 }

@@ -5,11 +5,15 @@
 #include <sys/types.h>
 
 #include <cstddef>
+#include <cstdint>
 
 namespace interlock::posix {
 
 // The number of CPUs on which the calling thread may run.
 std::size_t get_allowed_cpu_count();
+
+// How often the calling thread has lost its core while it was runnable.
+std::int64_t read_preemption_count();
 
 // Makes the calling thread's timers exact, and shortens its time slice. From Linux 6.12 on, it then
 // preempts threads with longer slices when it wakes; its share of the CPU stays the same.

@@ -10,6 +10,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/time.hpp"
+
 namespace interlock::posix {
 
 // A thread that start_thread_without_signals() starts joins the group of the thread that starts it.
@@ -87,6 +89,12 @@ class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
     has_failed_.notify_all();
   }
 
+  // Other programs need every core until `end_time`, so an optional thread must not take one.
+  void record_core_shortage(MonotonicTime end_time) { core_shortage_end_time_ = end_time; }
+  static bool has_core_shortage(MonotonicTime now) {
+    return current_group != nullptr && now < current_group->core_shortage_end_time_.load();
+  }
+
   bool has_failed() const { return has_failed_; }
   // Needs has_failed().
   const char* get_failure() const { return failure_.data(); }
@@ -96,6 +104,7 @@ class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
   static inline thread_local Member* current_member = nullptr;
 
   std::array<Member, kMaxMemberCount> members_;
+  std::atomic<MonotonicTime> core_shortage_end_time_;  // Of the boot clock.
   std::atomic<bool> is_recording_ = false;
   std::atomic<bool> has_failed_ = false;
   std::array<char, 256> failure_{};

@@ -15,6 +15,7 @@ interlock_add_component(server
 interlock_add_test(client_lock_table SOURCES client_lock_table_test.cpp LIBRARIES interlock_server)
 interlock_add_test(lock_losses SOURCES lock_losses_test.cpp LIBRARIES interlock_server)
 interlock_add_test(io_thread_pool SOURCES io_thread_pool_test.cpp LIBRARIES interlock_server)
+interlock_add_test(preemption_rate SOURCES preemption_rate_test.cpp LIBRARIES interlock_server)
 interlock_add_test(socket_path_monitor SOURCES socket_path_monitor_test.cpp
                    LIBRARIES interlock_server)
 target_compile_definitions(interlock_server PRIVATE INTERLOCK_VERSION="${PROJECT_VERSION}")

@@ -26,6 +26,7 @@
 #include "runtime/socket_listener.hpp"
 #include "server/connection_set.hpp"
 #include "server/node_joiner.hpp"
+#include "server/preemption_rate.hpp"
 #include "server/socket_path_monitor.hpp"
 
 namespace interlock::server {
@@ -50,6 +51,7 @@ constexpr Duration kIdleInterval = 100ms;
 constexpr Duration kUnconfirmedInterval = 5ms;
 // While events keep coming, the sockets are polled this often, to save system calls.
 constexpr Duration kBusySocketInterval = 20us;
+constexpr Duration kCoreShortagePeriod = 100ms;
 // The disk service explains a refusal only in text.
 constexpr std::string_view kOtherClusterRefusal = "the disk belongs to another cluster";
 
@@ -97,6 +99,7 @@ class NodeServer {
       accept_connections();
       connections_.run_round();
       check_idle_transactions();
+      check_core_shortage();
       trim_memory();
       unmapper_.unmap_slice();
       check_fence();
@@ -194,6 +197,12 @@ class NodeServer {
     joiner_.emplace(JoinOptions{options_.config_file, options_.node_id, log_.get_logger(),
                                 state_.registry, state_.rejoin_count},
                     std::move(state_.service));
+  }
+
+  void check_core_shortage() {
+    if (preemption_rate_.end_window(now_, posix::read_preemption_count) && state_.service) {
+      report_core_shortage(state_.service->node, kCoreShortagePeriod);
+    }
   }
 
   void trim_memory() {
@@ -318,6 +327,7 @@ class NodeServer {
   std::optional<detail::SocketListener> listener_;
   std::array<Event, 1024> events_;
   std::array<epoll_event, 1024> socket_events_{};
+  PreemptionRate preemption_rate_;
   MonotonicTime& now_ = state_.now;
   MonotonicTime confirmation_deadline_;
   MonotonicTime next_accept_time_ = kNever;
