@@ -14,11 +14,12 @@
 namespace interlock::server {
 namespace {
 
+// A datagram socket gets EPROTOTYPE from a bound stream socket. A real connection would make an
+// earlier run list this process as its client.
 bool may_have_listener(const std::filesystem::path& socket_file) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::string& path = socket_file.native();
-  const posix::FileDescriptor probe(
-      ::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const posix::FileDescriptor probe(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   return path.copy(address.sun_path, sizeof(address.sun_path) - 1) < path.size() ||
          ::connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
              0 ||

@@ -10,9 +10,9 @@ namespace interlock::server {
 
 // Tells a starting node whether another run of it can have accepted a client meanwhile.
 //
-// A run accepts clients only after bind(), listen() and chmod() of the path. If it has called
-// listen() before the constructor's probe, the probe connects. Otherwise inotify reports the
-// chmod(). Any error counts as such a run. Not thread-safe.
+// A run accepts clients only while its socket is bound to the path. The constructor's probe finds
+// an earlier bind(), and inotify reports a later one. Any error counts as such a run. Not
+// thread-safe.
 class SocketPathMonitor {
  public:
   explicit SocketPathMonitor(std::filesystem::path socket_file);

@@ -1,8 +1,8 @@
 #include "server/socket_path_monitor.hpp"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 #include <sys/un.h>
 
 #include <fstream>
@@ -47,6 +47,8 @@ TEST_F(SocketPathMonitorTest, DetectsRunThatListensAtTheStart) {
   posix::FileDescriptor socket = bind_socket();
   ASSERT_EQ(::listen(socket.get(), 1), 0);
   SocketPathMonitor monitor(path_);
+  pollfd request{socket.get(), POLLIN};
+  EXPECT_EQ(::poll(&request, 1, 0), 0) << "the probe has connected";
   socket = {};
   EXPECT_FALSE(monitor.take_unused_since_time());
 }
@@ -55,7 +57,6 @@ TEST_F(SocketPathMonitorTest, DetectsRunBetweenBindAndListen) {
   const posix::FileDescriptor socket = bind_socket();
   SocketPathMonitor monitor(path_);
   ASSERT_EQ(::listen(socket.get(), 1), 0);
-  ASSERT_EQ(::chmod(path_.c_str(), 0600), 0);
   EXPECT_FALSE(monitor.take_unused_since_time());
 }
 
