@@ -16,8 +16,8 @@ So the pragma sets 1 byte for the whole connection, and the shim of a local file
 
 SQLite omits `xFetch` for the cursor of a write, which the commit's check covers, and for page 1. That page has the header and the root of
 the schema table, and SQLite also answers from its parsed schema. A model-run tester showed an old `user_version`, and a confirmed `DROP TABLE IF EXISTS`
-without effect. So a trace callback also checks each statement that starts beside an open cursor, and interrupts it. No call that a program cannot
-replace was found for these statements: with a trace callback of its own, they can still see the old schema.
+without effect. So a trace callback also checks each statement that starts beside an open cursor, and interrupts it. A progress handler stands in for a callback that the program has replaced.
+[SQL-112](bugs/sql-112-own-trace-callback.md) has its cost, and shows that no third way exists.
 
 The same tester found that an authorizer refused the pragma in a first `BEGIN IMMEDIATE`, which loads no schema. An automatic extension now prepares it
 when the connection opens. `tests/regression/sqlite` has both cases: `open_cursor_reads_stale_first_page.py` and `authorizer_fails_first_transaction.py`.

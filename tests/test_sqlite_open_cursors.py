@@ -1,6 +1,7 @@
 """SQLite answers from its cache only under the locks, also while a cursor keeps its SHARED lock."""
 
 import contextlib
+import itertools
 import signal
 import sqlite3
 
@@ -69,6 +70,33 @@ def test_first_page_is_refused_after_node_restart(create_cluster, open_uri, quer
         writer.executescript("CREATE TABLE fare(price); PRAGMA user_version = 2")
         with pytest.raises(sqlite3.OperationalError, match="interrupted"):
             query_value(reader, query)
+
+
+@pytest.mark.parametrize("schema", ["main", "shared"])
+def test_first_page_is_refused_beside_own_callback(create_cluster, open_uri, tmp_path, schema):
+    cluster = create_cluster(2, TOLERANT_TIMING).start()
+    writer, uri = open_uri(get_uri(cluster, 0, "tickets")), get_uri(cluster, 1, "tickets")
+    writer.executescript(SCHEMA)
+    statements = (f"PRAGMA {schema}.user_version", f"DROP TABLE IF EXISTS {schema}.fare")
+    with contextlib.ExitStack() as stack:
+        readers = []
+        for statement, callback in itertools.product(statements, ("trace", "late", "progress")):
+            reader = (open_uri(uri) if schema == "main"
+                      else open_uri(get_local_uri(tmp_path / "local.db"), shared=uri))
+            if callback == "trace":
+                reader.set_trace_callback(lambda _: None)
+            elif callback == "progress":
+                reader.set_progress_handler(lambda: 0, 1000)
+            stack.enter_context(contextlib.closing(open_cursor(reader)))
+            reader.execute(statement).fetchall()
+            if callback == "late":
+                reader.set_trace_callback(lambda _: None)
+            readers.append((reader, statement))
+        restart_node(cluster)
+        writer.executescript("CREATE TABLE fare(price); PRAGMA user_version = 2")
+        for reader, statement in readers:
+            with pytest.raises(sqlite3.OperationalError, match="interrupted"):
+                reader.execute(statement)
 
 
 def test_commit_without_changed_page_verifies_its_locks(create_cluster, open_uri):

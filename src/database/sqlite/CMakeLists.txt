@@ -4,7 +4,7 @@ find_package(SQLite3 3.39 REQUIRED)
 add_library(interlock_sqlite_objects OBJECT btree_page.cpp connection.cpp database_commit.cpp
             database_failure.cpp database_file.cpp database_image.cpp errors.cpp extension.cpp
             file_methods.cpp file_names.cpp journal_file.cpp local_file.cpp open_database.cpp
-            pragmas.cpp schema_scan.cpp statements.cpp super_journal.cpp)
+            pragmas.cpp schema_scan.cpp statement_check.cpp statements.cpp super_journal.cpp)
 target_include_directories(interlock_sqlite_objects PRIVATE ${SQLite3_INCLUDE_DIRS})
 target_link_libraries(interlock_sqlite_objects PUBLIC interlock_storage)
 

@@ -15,10 +15,12 @@ namespace {
 // `path` is a result of sqlite3_db_filename().
 bool is_shared_path(const char* path) { return *path != '\0' && is_on_shared_disk(path); }
 
-// A progress handler. SQLite also calls it when a statement has ended, whose result must stay.
+// A progress handler. SQLite also calls it when a statement has ended, whose result must stay. So
+// must that of a step which has met the failure: an interrupt would roll back inside a nested
+// statement.
 int interrupt_statement(void* argument) {
   auto* const connection = static_cast<sqlite3*>(argument);
-  if (count_executing_statements(connection) == 0 || is_executing(connection, "rollback") ||
+  if (!has_unmarked_step(connection) || is_executing(connection, "rollback") ||
       is_executing(connection, "begin")) {
     return 0;
   }
@@ -45,38 +47,6 @@ int check_foreign_commit(void* argument) noexcept try {
   return 0;
 } catch (const std::bad_alloc&) {
   return 1;
-}
-
-// Each statement runs it, so a connection without attached databases lists none.
-bool are_caches_protected(const Connection& connection) {
-  if (sqlite3_db_name(connection.get_handle(), 2) != nullptr) {
-    return std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::is_cache_protected);
-  }
-  sqlite3_file* handle = nullptr;
-  sqlite3_file_control(connection.get_handle(), nullptr, SQLITE_FCNTL_FILE_POINTER, &handle);
-  const File* const file = handle != nullptr ? find_file(handle) : nullptr;
-  return file == nullptr || static_cast<const DatabaseFile*>(file)->is_cache_protected();
-}
-
-// A trace callback. Beside an open cursor, a statement that needs only page 1 and the parsed schema
-// makes no call to the VFS.
-int check_statement_start(unsigned /*type*/, void* argument, void* statement,
-                          void* /*text*/) noexcept {
-  auto* handle = static_cast<sqlite3*>(argument);
-  try {
-    Connection connection;
-    connection.set_handle(static_cast<void*>(&handle));
-    if (are_caches_protected(connection) ||
-        is_transaction_control(static_cast<sqlite3_stmt*>(statement)) ||
-        count_executing_statements(handle) != 1 || count_running_statements(handle) == 1 ||
-        std::ranges::all_of(connection.list_shared_files(), &DatabaseFile::try_verify_cache)) {
-      return 0;
-    }
-  } catch (const std::exception& error) {
-    report_error(SQLITE_INTERRUPT, "main", error.what());
-  }
-  sqlite3_interrupt(handle);
-  return 0;
 }
 
 }  // namespace
@@ -108,6 +78,7 @@ void Connection::enable_fetch_calls() const {
 
 // The commit hook covers what has started earlier, such as a blob handle.
 void Connection::refuse_statements() const {
+  mark_executing_steps(get_handle());
   sqlite3_progress_handler(get_handle(), 1, interrupt_statement, get_handle());
   sqlite3_commit_hook(
       get_handle(),
@@ -117,10 +88,6 @@ void Connection::refuse_statements() const {
 
 void Connection::refuse_foreign_commits() const {
   sqlite3_commit_hook(get_handle(), check_foreign_commit, get_handle());
-}
-
-void Connection::verify_statement_starts() const {
-  sqlite3_trace_v2(get_handle(), SQLITE_TRACE_STMT, check_statement_start, get_handle());
 }
 
 void Connection::require_supported_files() const {

@@ -40,8 +40,6 @@ class Connection {
   // Sets a commit hook for the one foreign file that require_supported_files() can miss: one that
   // is attached after a transaction's last call to a shared file.
   void refuse_foreign_commits() const;
-  // Sets a trace callback for the uses of page 1 and of the schema, which SQLite omits from xFetch.
-  void verify_statement_starts() const;
   // Throws ConfigurationError unless this extension sees the pragmas of `main`, and every call to
   // a writable file. VACUUM INTO is exempt, since it writes only its target.
   void require_supported_files() const;

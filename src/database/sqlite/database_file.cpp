@@ -7,6 +7,7 @@
 
 #include "sqlite/errors.hpp"
 #include "sqlite/pragmas.hpp"
+#include "sqlite/statement_check.hpp"
 #include "storage/node_disk.hpp"
 #include "storage/standard_descriptors.hpp"
 
@@ -70,9 +71,10 @@ struct DatabaseFile::Attachment {
 DatabaseFile::DatabaseFile(const char* path, DatabaseOptions options)
     : journal_registration_(path, connection_), options_(std::move(options)) {
   attach_to_node();
+  invalidate_file_lists();
 }
 
-DatabaseFile::~DatabaseFile() = default;
+DatabaseFile::~DatabaseFile() { invalidate_file_lists(); }
 
 std::size_t DatabaseFile::read_bytes(std::uint64_t offset, std::span<std::byte> buffer) {
   std::size_t size = 0;
@@ -227,7 +229,7 @@ int DatabaseFile::control_file(int operation, void* argument) {
       if (connection_.is_being_opened()) {
         install_vacuum_limit();
         connection_.refuse_foreign_commits();
-        connection_.verify_statement_starts();
+        install_statement_check(connection_.get_handle());
       }
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:

@@ -5,6 +5,7 @@
 
 #include "sqlite/database_file.hpp"
 #include "sqlite/pragmas.hpp"
+#include "sqlite/statement_check.hpp"
 
 namespace interlock::sqlite {
 namespace {
@@ -79,7 +80,7 @@ int control_local_file(sqlite3_file* handle, int operation, void* argument) {
     file.connection.set_handle(argument);
     if (file.connection.is_being_opened()) {
       file.connection.refuse_foreign_commits();
-      file.connection.verify_statement_starts();
+      install_statement_check(file.connection.get_handle());
     }
   } else if (operation == SQLITE_FCNTL_COMMIT_PHASETWO) {
     file.was_written = false;  // With nolock=1 or locking_mode=EXCLUSIVE, no unlock follows.

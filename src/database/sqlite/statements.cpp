@@ -119,16 +119,32 @@ std::size_t count_executing_statements(sqlite3* connection) {
   return count_executing_if(connection, [](sqlite3_stmt*) { return true; });
 }
 
+// SQLite raises the first counter when a statement starts, and the second when a step returns.
+void mark_executing_steps(sqlite3* connection) {
+  count_executing_if(connection, [](sqlite3_stmt* statement) {
+    sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_RUN, /*resetFlg=*/1);
+    sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, /*resetFlg=*/1);
+    return true;
+  });
+}
+
+bool has_unmarked_step(sqlite3* connection) {
+  return count_executing_if(connection, [](sqlite3_stmt* statement) {
+           return sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_RUN, /*resetFlg=*/0) != 0 ||
+                  sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, /*resetFlg=*/0) != 0;
+         }) != 0;
+}
+
 bool is_executing(sqlite3* connection, const char* keyword) {
   return count_executing_if(connection, [=](sqlite3_stmt* statement) {
            return starts_with_keyword(statement, keyword);
          }) != 0;
 }
 
-bool is_transaction_control(sqlite3_stmt* statement) {
+bool is_executing_transaction_control(sqlite3* connection) {
   return std::ranges::any_of(
       std::array{"begin", "commit", "end", "rollback", "savepoint", "release"},
-      [=](const char* keyword) { return starts_with_keyword(statement, keyword); });
+      [=](const char* keyword) { return is_executing(connection, keyword); });
 }
 
 // These statements enable autocommit mode before they commit.
