@@ -142,7 +142,7 @@ Status ClientTransaction::roll_back_to(Savepoint savepoint, const UndoFunction& 
     return SavepointLog().begin_rollback(savepoint);
   }
   if (savepoints_->precedes_prepare(savepoint)) [[unlikely]] {
-    const Result<bool> is_prepared = query_prepared_state();
+    const Result<bool> is_prepared = query_prepared_state(savepoint);
     INTERLOCK_RETURN_IF_ERROR(is_prepared.get_status());
     if (*is_prepared) {
       return SavepointLog::make_prepared_error(savepoint);
@@ -205,12 +205,10 @@ Status ClientTransaction::submit_prepare(ClientSession& session, Operation opera
   INTERLOCK_RETURN_IF_ERROR(validate_global_id(global_id));
   announce(session);
   transfer_fast_locks(session);
-  // A second prepare is refused, and leaves the savepoints since the first.
-  if (const bool is_repeated = may_be_prepared_.exchange(true); savepoints_) {
-    const Result<bool> is_prepared = is_repeated ? query_prepared_state() : Result(false);
-    if (!is_prepared.is_ok() || !*is_prepared) {
-      savepoints_->record_prepare();
-    }
+  may_be_prepared_ = true;
+  // Only the node knows which of several calls prepares the transaction.
+  if (savepoints_) {
+    operation.argument = static_cast<std::uint64_t>(savepoints_->record_prepare());
   }
   operation.type = OperationType::prepare_transaction;
   operation.size = std::bit_cast<std::uint64_t>(get_client().convert_to_node_time(call_time));
@@ -225,10 +223,11 @@ Status ClientTransaction::bind_global_id(std::string_view global_id) {
 }
 
 // A node of an earlier release refuses the question with invalid_argument.
-Result<bool> ClientTransaction::query_prepared_state() const {
+Result<bool> ClientTransaction::query_prepared_state(Savepoint savepoint) const {
   ClientSession& session = *get_client().get_session();
-  const Status status =
-      session.call_engine({.type = OperationType::get_lock_state, .transaction = handle_});
+  const Status status = session.call_engine({.type = OperationType::get_lock_state,
+                                             .transaction = handle_,
+                                             .argument = static_cast<std::uint64_t>(savepoint)});
   if (status.is_ok()) {
     return session.get_reply<LockStateReply>().is_persistent;
   }

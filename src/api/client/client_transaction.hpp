@@ -65,8 +65,9 @@ class ClientTransaction {
                         MonotonicTime call_time);
   // Restricts the later adoptions to the locks of that prepared transaction.
   Status bind_global_id(std::string_view global_id);
-  // Asks the engine. Also true while a prepare is unanswered.
-  Result<bool> query_prepared_state() const;
+  // Asks the engine. Also true while a prepare is unanswered. False if `savepoint` follows that
+  // prepare.
+  Result<bool> query_prepared_state(Savepoint savepoint = {}) const;
   // Whether submit_prepare() or bind_global_id() has been called.
   bool may_be_prepared() const { return may_be_prepared_; }
   bool may_have_persistent_lock() const {

@@ -70,6 +70,9 @@ class ClientState {
   std::map<PoolIndex, bool> unconfirmed_adoptions;
   // See OperationType::stage_range.
   boost::unordered_flat_map<Handle, EncodedRange> staged_ranges;
+  // By handle index: the last transaction with savepoints whose prepare the engine has accepted,
+  // and its last savepoint until then.
+  boost::unordered_flat_map<PoolIndex, std::pair<Handle, std::uint64_t>> prepared_savepoints;
   WriteBarrier write_barrier;
   std::set<PortId> queue_ports;
   std::size_t disk_operation_count = 0;

@@ -219,7 +219,12 @@ Mode OperationExecutor::get_application_mode(PoolIndex index) {
 
 Result<LockStateReply> OperationExecutor::get_lock_state() {
   if (operation_.lock == 0 && operation_.transaction != 0) {
-    return LockStateReply{.is_persistent = engine_.is_prepared(get_transaction())};
+    const auto entry = client_.prepared_savepoints.find(get_handle_index(operation_.transaction));
+    const bool has_savepoint =
+        entry != client_.prepared_savepoints.end() && entry->second.first == operation_.transaction;
+    return LockStateReply{.is_persistent =
+                              engine_.is_prepared(get_transaction()) &&
+                              operation_.argument <= (has_savepoint ? entry->second.second : 0)};
   }
   if (get_lock() == LockId::none) {
     return make_unknown_lock_error(LockId{operation_.lock});

@@ -505,7 +505,12 @@ Status OperationExecutor::prepare_transaction() {
       context_.recent_ends.may_have_ended(call_time + clock_error, get_name())) {
     return {StatusCode::cancelled, "an end of its global ID has overtaken the prepare"};
   }
-  return engine_.prepare_transaction(get_transaction(), get_name(), get_target());
+  INTERLOCK_RETURN_IF_ERROR(
+      engine_.prepare_transaction(get_transaction(), get_name(), get_target()));
+  if (const Handle handle = operation_.transaction; operation_.argument != 0) {
+    client_.prepared_savepoints[get_handle_index(handle)] = {handle, operation_.argument};
+  }
+  return {};
 }
 
 // The keeper stops waiting for a discarded adoption too, but any end of that lock leaves an orphan.

@@ -224,6 +224,22 @@ TEST_P(PreparedTransactionTest, SecondPrepareLeavesSavepointsSinceFirst) {
   EXPECT_OK(transaction.roll_back_to(savepoint));
 }
 
+TEST_P(PreparedTransactionTest, OnlySuccessfulPrepareEndsEarlierSavepoints) {
+  const Transaction other = prepare_transaction("xa");
+  Transaction transaction = get_value(get_node().begin_transaction());
+  EXPECT_OK(transaction.acquire("seat", Mode::EX));
+  const Savepoint first = get_value(transaction.create_savepoint());
+  EXPECT_CODE(transaction.prepare("xa"), conflict);
+  const Savepoint second = get_value(transaction.create_savepoint());
+  EXPECT_OK(transaction.roll_back_to(second));
+  EXPECT_OK(transaction.prepare("xb"));
+  const Savepoint third = get_value(transaction.create_savepoint());
+  EXPECT_CODE(transaction.prepare("xc"), invalid_argument);
+  EXPECT_CODE(transaction.roll_back_to(first), invalid_argument);
+  EXPECT_CODE(transaction.roll_back_to(second), invalid_argument);
+  EXPECT_OK(transaction.roll_back_to(third));
+}
+
 INSTANTIATE_TEST_SUITE_P(, PreparedTransactionTest, testing::Bool());
 
 class PreparedQuotaTest : public ClusterFixture {

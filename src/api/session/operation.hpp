@@ -39,41 +39,42 @@ inline constexpr PortId kSessionPort = UINT32_MAX;
 
 // The comments name the fields of Operation that a type uses, and after "->" its reply.
 enum class OperationType : std::uint8_t {
-  padding,              // The next operation is at the start of the ring.
-  request_lock,         // lock, transaction, mode, argument (timeout), notice_*, payload (name).
-  find_lock,            // transaction, payload (name) -> the Handle of its strongest lock, or 0.
-  convert,              // lock, mode, argument (timeout), notice_context (request number).
-  release,              // lock.
-  cancel,               // lock -> bool.
-  get_value,            // lock -> ValueReply.
-  set_value,            // lock, payload.
-  get_fencing_token,    // lock -> FencingToken.
-  prefetch_lock,        // mode, payload (name).
-  prefetch_release,     // lock.
-  locate,               // payload (name).
-  begin_transaction,    // transaction, argument (sequence), lock (joined origin), size (victim
-                        // cost), notice_*, payload (label).
-  request_admission,    // transaction, or 0 to count one that NodePage::is_leaving has refused.
-  set_label,            // transaction, payload. With kAcknowledgeFlag it has an event.
-  set_victim_cost,      // transaction, size.
-  attach_lock,          // transaction, lock.
-  detach_lock,          // transaction, lock.
-  cancel_requests,      // transaction -> bool.
-  prepare_transaction,  // transaction, payload (global ID), size (the call's time, or 0).
-  bind_global_id,       // transaction, payload.
-  end_transaction,      // transaction.
-  read_disk,            // argument (offset), size, lock (buffer address or descriptor tag),
-                        // transaction (the block that is the buffer, or 0).
-  write_disk,           // The same.
-  flush_disk,           //
-  transfer_fast_lock,   // argument (block), size (slot).
-  transfer_upgrade,     // Empties the session's UpgradeSlot.
-  sample_fast_grant,    // mode, payload (name).
-  open_queue,           // argument (block), lock (descriptor or its tag) -> PortId.
-  close_queue,          // argument (port).
-  subscribe,            // notice_*.
-  unsubscribe,          // argument (port).
-  refill_ring,          // argument (port): moves its overflow to the ring. size (the
+  padding,            // The next operation is at the start of the ring.
+  request_lock,       // lock, transaction, mode, argument (timeout), notice_*, payload (name).
+  find_lock,          // transaction, payload (name) -> the Handle of its strongest lock, or 0.
+  convert,            // lock, mode, argument (timeout), notice_context (request number).
+  release,            // lock.
+  cancel,             // lock -> bool.
+  get_value,          // lock -> ValueReply.
+  set_value,          // lock, payload.
+  get_fencing_token,  // lock -> FencingToken.
+  prefetch_lock,      // mode, payload (name).
+  prefetch_release,   // lock.
+  locate,             // payload (name).
+  begin_transaction,  // transaction, argument (sequence), lock (joined origin), size (victim
+                      // cost), notice_*, payload (label).
+  request_admission,  // transaction, or 0 to count one that NodePage::is_leaving has refused.
+  set_label,          // transaction, payload. With kAcknowledgeFlag it has an event.
+  set_victim_cost,    // transaction, size.
+  attach_lock,        // transaction, lock.
+  detach_lock,        // transaction, lock.
+  cancel_requests,    // transaction -> bool.
+  // transaction, payload (global ID), size (the call's time, or 0), argument (its last savepoint).
+  prepare_transaction,
+  bind_global_id,      // transaction, payload.
+  end_transaction,     // transaction.
+  read_disk,           // argument (offset), size, lock (buffer address or descriptor tag),
+                       // transaction (the block that is the buffer, or 0).
+  write_disk,          // The same.
+  flush_disk,          //
+  transfer_fast_lock,  // argument (block), size (slot).
+  transfer_upgrade,    // Empties the session's UpgradeSlot.
+  sample_fast_grant,   // mode, payload (name).
+  open_queue,          // argument (block), lock (descriptor or its tag) -> PortId.
+  close_queue,         // argument (port).
+  subscribe,           // notice_*.
+  unsubscribe,         // argument (port).
+  refill_ring,         // argument (port): moves its overflow to the ring. size (the
   // ProcessState::token, or 0).
   await_lease,          // argument (deadline): CompletionKind::lease follows then, or at a renewal.
   issue_indexes,        // Refills the ring of handle indexes.
@@ -87,8 +88,10 @@ enum class OperationType : std::uint8_t {
   // payload (name).
   take_query_result,     // argument (port), size (key) -> QueryResultReply.
   discard_query_result,  // argument (port), size (key).
-  get_lock_state,        // lock -> LockStateReply. Or transaction -> is_persistent, if prepared.
-  withdraw_conversion,   // lock, argument (request number), size (1: ends only its persistence).
+  // lock -> LockStateReply. Or transaction -> is_persistent, if it is prepared, and the savepoint
+  // `argument` is 0 or precedes that prepare.
+  get_lock_state,
+  withdraw_conversion,  // lock, argument (request number), size (1: ends only its persistence).
   // lock. The application has an adoption, or a conversion between CW and PR. With argument 1, it
   // will never receive that adoption.
   confirm_grant,

@@ -33,8 +33,10 @@ class SavepointLog {
     }
   }
 
-  // Follows each call that may prepare the transaction.
-  void record_prepare() { last_savepoint_before_prepare_ = Savepoint{savepoint_count_}; }
+  // Follows each call that may prepare the transaction. Returns the last savepoint.
+  Savepoint record_prepare() {
+    return last_savepoint_before_prepare_ = Savepoint{savepoint_count_};
+  }
   // A rollback to it would end a part of the transaction, unless that prepare was refused.
   bool precedes_prepare(Savepoint savepoint) const {
     return savepoint != Savepoint{} && savepoint <= last_savepoint_before_prepare_;
