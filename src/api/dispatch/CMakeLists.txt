@@ -4,6 +4,7 @@ interlock_add_component(dispatch
           executor_conversions.cpp dispatcher.cpp dispatcher_merge.cpp operation_executor.cpp operation_prefetch.cpp operation_reader.cpp port.cpp
           executor_pages.cpp grant_data_table.cpp port_table.cpp upgrade_publisher.cpp
           dispatcher_lockspaces.cpp lockspace_pages.cpp process_table.cpp recovery_handlers.cpp
+          write_scanner.cpp
   LIBRARIES interlock_engine interlock_session interlock_transport)
 
 interlock_add_test(port_table SOURCES port_table_test.cpp LIBRARIES interlock_dispatch)

@@ -92,6 +92,7 @@ class OperationReader {
 
   // By block index; null for a block that is not a known session.
   const std::vector<std::unique_ptr<SessionState>>& get_sessions() const { return sessions_; }
+  const std::vector<SessionState*>& get_ready_sessions() const { return ready_sessions_; }
 
  private:
   std::size_t get_bitmap_size() const;

@@ -47,23 +47,24 @@ void ProcessTable::end_write(const ClientState& client, std::uint64_t number) {
 void ProcessTable::await_siblings(ClientState& client) {
   for (const ClientState* const sibling : get_process(client).clients) {
     Member& member = members_.at(sibling->id);
-    const bool has_submissions = !sibling->is_closed && sibling->reader.has_submissions();
-    if (sibling == &client || (!has_submissions && member.write_numbers.empty())) {
+    const bool has_unread_write = sibling != &client && !sibling->is_closed &&
+                                  member.write_scanner.may_have_unread_write(*sibling);
+    if (sibling == &client || (!has_unread_write && member.write_numbers.empty())) {
       continue;
     }
     const CompletedWrite write{&client, WriteBarrier::kSiblingScope,
                                client.write_barrier.get_next_write_number()};
     client.write_barrier.begin_write(write.queue);
     ++client.disk_operation_count;
-    has_submissions ? member.submission_waits.push_back({write, sibling->reader.get_position()})
-                    : member.write_waits.push_back({write, {}, last_write_number_});
+    has_unread_write ? member.submission_waits.push_back({write, sibling->reader.get_position()})
+                     : member.write_waits.push_back({write, {}, last_write_number_});
     awaited_client_ids_.insert(sibling->id);
   }
 }
 
 bool ProcessTable::try_end_waits(Member& member,
                                  std::deque<CompletedWrite>& completed_writes) const {
-  auto& [client, process, write_numbers, submission_waits, write_waits] = member;
+  auto& [client, process, write_numbers, submission_waits, write_waits, write_scanner] = member;
   for (; !submission_waits.empty() &&
          (client->is_closed || client->reader.has_passed(submission_waits.front().position));
        submission_waits.pop_front()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "dispatch/client_state.hpp"
+#include "dispatch/write_scanner.hpp"
 
 namespace interlock::detail {
 
@@ -21,7 +22,8 @@ struct CompletedWrite {
 // another, its *sibling*. Each client has its own rings, so the node may not have read that write.
 //
 // A wait for a sibling is an entry of the waiting client's WriteBarrier, as a write of its own is.
-// It ends once the sibling's earlier operations have run, and its writes until then are complete.
+// It begins only if the sibling has an unread or outstanding write. It ends once the sibling's
+// earlier operations have run, and its writes until then are complete.
 // Not thread-safe.
 class ProcessTable {
  public:
@@ -75,6 +77,7 @@ class ProcessTable {
     std::set<std::uint64_t> write_numbers;  // Of its outstanding writes.
     std::deque<Wait> submission_waits;      // Both are those of its siblings, oldest first.
     std::deque<Wait> write_waits;
+    WriteScanner write_scanner;
   };
 
   void join_process(Member& member, const Key& key);

@@ -1,6 +1,7 @@
 # case: API-105
 # case: API-105 --kill
 # case: API-105 --embedded
+# case: API-105 --backlog
 """A release overtakes an earlier asynchronous write of its process, if that used another handle.
 
 A process holds EX in the lockspace `sales`, which like every new one has no disk access. It writes
@@ -8,6 +9,7 @@ on a queue of its handle of `default`, and releases. Node 0 has a disk round tri
 waits for PR. Expected: the write completes first, so two reads under that lock are equal.
 
 --embedded opens node 0 in the process, and uses open_lockspace().
+--backlog submits other operations before the write, while node 0 is paused.
 --kill dies instead of releasing.
 --control takes the lock and writes through one handle.
 """
@@ -35,6 +37,9 @@ int main(int, char** arguments) {
   Lock lock = require_value(sales_node.acquire("seat", Mode::EX));
   report_step("locked");
 
+  for (int index = 0; has_option("--backlog") && index < 300; ++index) {
+    require_value(queue.request_lock(nullptr, std::to_string(index), Mode::EX, {}, nullptr));
+  }
   const std::byte sold_flag{1};
   require_ok(queue.write_disk(0, {&sold_flag, 1}, true, nullptr));
   if (has_option("--kill")) {
@@ -68,7 +73,12 @@ def check_write_order():
         assert waiter.execute("SELECT", "sales") == "OK"
         waiter.send("LOCK", "seat", "PR")
         assert waiter.read_reply(0.2) == harness.NO_REPLY
+        if "--backlog" in sys.argv:
+            cluster.pause_node(0)
         client.start_next_step()
+        if "--backlog" in sys.argv:
+            time.sleep(0.03)
+            cluster.resume_node(0)
         reply = waiter.read_reply()
         assert isinstance(reply, int), f"LOCK on node 1: {reply}"
         first_byte = ord(reader.execute("DISK.READ", 0, 1))

@@ -1,4 +1,4 @@
-# case: API-114 @race
+# case: API-114
 """A try-lock conflicts with the lock that its thread has just released, with no write in flight.
 
 A second handle of the process has one write that completed long ago, but whose event is unpolled.
