@@ -57,7 +57,7 @@ void OrphanModel::record_request(Lock& lock, const Request& request) {
       handler_locks_.insert(&lock);
     }
     // A recovery handler can fail after it has published a higher mode. The orphan of an earlier
-    // handler counts as retained, although that one's node is live.
+    // handler counts as retained, although that one's node is live, until its recovery has ended.
     for (PersistentHold* hold : lock.resource->persistent_holds) {
       if (!request.options.adopt_orphan && hold->may_be_orphan() &&
           (may_be_retained(*hold) || handler_locks_.contains(hold->lock)) &&
@@ -293,6 +293,7 @@ void OrphanModel::record_stability() {
   if (!model_.has_propagated({}, model_.now.time)) {
     return;
   }
+  handler_locks_.clear();  // A stable cluster has no running recovery.
   unsettled_adoptions_.remove_if([this](auto& entry) {
     auto& [lock, is_by_handler, is_abandoned, end_time] = entry;
     if (!end_time && !(lock->request && lock->request->kind == RequestKind::adoption)) {

@@ -73,7 +73,7 @@ class OrphanModel {
 
   Model& model_;
   std::list<PersistentHold> holds_;
-  std::set<const Lock*> handler_locks_;      // Those that a recovery handler has adopted.
+  std::set<const Lock*> handler_locks_;      // A handler has adopted them since the last stability.
   std::list<Adoption> unsettled_adoptions_;  // Some member may lack their outcome.
   std::list<OrphanQuery> queries_;           // Those that may still have an effect or an answer.
 };

@@ -120,6 +120,28 @@ TEST_F(HistoryTest, KeepsOrphanUntilItIsPurged) {
   EXPECT_NO_THROW(history_.record_grant(lock, Mode::EX));
 }
 
+TEST_F(HistoryTest, AllowsHigherModeForOrphanOfHandlerOnlyUntilRecoveryEnds) {
+  const auto request_adoption = [this](std::string_view name, Mode mode) -> Lock& {
+    return history_.record_request(kFirst, 7, name, mode, {}, /*is_adoption=*/true);
+  };
+  for (const std::string_view name : {"early", "late"}) {
+    Lock& lock = request_lock(kFirst, Mode::PW, {.persistent = true}, 7, name);
+    history_.record_grant(lock, Mode::PW);
+    history_.record_orphaning(lock);
+    history_.record_acknowledgement(lock);
+    Lock& adopted = request_adoption(name, Mode::PW);
+    history_.record_adoption(adopted, 7);
+    history_.record_grant(adopted, Mode::PW);
+    history_.record_orphaning(adopted);
+  }
+  Lock& successor = request_adoption("early", Mode::EX);
+  EXPECT_NO_THROW(history_.record_adoption(successor, 7));
+  history_.record_grant(successor, Mode::EX);
+  advance_time(1s);
+  advance_time(1s);
+  EXPECT_VIOLATION(history_.record_adoption(request_adoption("late", Mode::EX), 7), "is no orphan");
+}
+
 class OrphanHistoryTest : public HistoryTest {
  protected:
   OrphanHistoryTest() {
