@@ -27,8 +27,6 @@ that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), an
 - `LOCKSLOST` never refuses a pooled connection that keeps a `NOTXN` lock, or a successor while a forked child keeps the old connection open.
 - A refused `begin_transaction` may block on a paused node.
 - Python counts a prepare that was refused with `io_error` as possibly prepared. Over 4,096 ends of unknown IDs cancel any prepare that was called before them.
-- A handler calls `confirm_page_written` without a lock, so the version that it has read may not be durable. `Adopter::page_names_` has no bound during a recovery.
-- The check of REC-65 allows a higher mode for a handler's orphans beyond the end of their recovery.
 - The script of DISK-29 also passes on 0.4.0 since its change, so it is not known to detect that bug.
 
 ## The cost of the fixes

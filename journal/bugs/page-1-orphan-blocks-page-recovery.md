@@ -13,7 +13,11 @@ A model-run tester found it. A page's recovery and an orphan on that page waited
 | Let the orphan end before the recovery | The coordinator may need the page, or be the failed node. |
 | A retry cause that permits skipping a written page | An attached library of 0.5.0 cannot name it. |
 
-On a written page, or one whose guard name is frozen, a handler that does not make that call is still refused, as in 0.5.0.
+[PAGE-16](page-16-orphan-on-written-page.md) covers a written page, and one whose guard name is frozen.
+
+**Review.** A model that had not written the fix reviewed EX beside an orphan, and kept it. An orphan has no process, so only its adopter could write beside the handler. The keeper refuses the handler while the orphan has a claim, and
+the master refuses the adopter while the handler holds the lock. The overlap is logged first, so the handler's failure retains the orphan again. An end by ID writes nothing. A probe can also conflict with another node's probe, but that too is the read of a page.
+The review changed two things. The manual had the handler confirm the disk's version without a lock, which may not be durable, and could have discarded the last copy; it now asks for one that is surely durable. The set of confirmed names now has a bound.
 
 **Cost.** Needs protocol version 9. Such an adoption takes up to two probes and a second claim.
 

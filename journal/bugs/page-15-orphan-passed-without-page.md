@@ -9,6 +9,6 @@ A model-run tester found it in the first fix of [PAGE-1](page-1-orphan-blocks-pa
 A second model-run test broke that: the last recovery completed between the probe in PR and the one in CR, and up to 752 adoptions were granted. Now the probe in CR comes first, both must be of one epoch,
 only `conflict` shows a guard, and an adoption without a running recovery passes nothing. `tests/regression/pages/unfreeze_between_probes_passes_orphan.py` has that case.
 
-**Cost.** Without that call, an orphan still refuses the handler on a written page, and on one whose guard name is frozen.
+**Cost.** An orphan on a written page refused the handler again, which was [PAGE-16](page-16-orphan-on-written-page.md).
 
 **Tests.** `PersistentIdentityTest.FrozenGuardNameIsNoEvidenceOfPage`, `tests/regression/pages/handler_passes_orphan_without_page.py`.

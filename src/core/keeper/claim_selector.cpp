@@ -180,11 +180,13 @@ class ClaimSelector {
     GuardDigest digest;
     bool has_passed_lock = false;
     bool needs_page = false;
+    bool is_logged_as_page = false;
     for (const PoolIndex lock : conflicting_locks) {
       if (custody_.has_flag(lock, kHasGuard)) {
         digest.add_guard(tables_.guards.find_guard(lock).lock);
       }
       const StoredLockState state = store_.get_lock(lock).state;
+      is_logged_as_page |= state.is_on_page;
       // The master admits the adoption beside a retained lock that covers it.
       if (lock == selected_lock_ ||
           (custody_.is_held_by_departure(state) && is_at_least(state.mode, request_.mode))) {
@@ -198,7 +200,7 @@ class ClaimSelector {
       }
       has_passed_lock = true;
     }
-    if (needs_page && request_.page_probe.value == PageProbeResult::unknown) {
+    if (needs_page && !is_logged_as_page && request_.page_probe.value == PageProbeResult::unknown) {
       return KeeperOutcome::needs_page_probe;
     }
     guard_digest_ = has_passed_lock ? digest.get_value() : 0;

@@ -149,12 +149,14 @@ class ChangeApplier {
     } else if (lock != 0) {
       change_held_lock(lock, change);
     } else if (change.type == LockChangeType::raise) {
-      store_.create_lock(
-          {change.id,
-           change.name,
-           group_,
-           {.holder = sender_, .predecessor = change.predecessor.value, .mode = change.mode},
-           change.range.value.get_view()});
+      store_.create_lock({change.id,
+                          change.name,
+                          group_,
+                          {.holder = sender_,
+                           .predecessor = change.predecessor.value,
+                           .mode = change.mode,
+                           .is_on_page = change.is_on_page.value},
+                          change.range.value.get_view()});
     }
   }
 
@@ -162,6 +164,7 @@ class ChangeApplier {
     StoredLockState state = store_.get_lock(lock).state;
     if (change.type == LockChangeType::raise || change.type == LockChangeType::lower) {
       state.mode = change.mode;
+      state.is_on_page |= change.is_on_page.value;
     } else {
       tables_.custody.erase_claim(change.id);
       state.is_unconfirmed = false;
@@ -184,12 +187,12 @@ class ChangeApplier {
     const PoolIndex lock = store_.find_lock(change.id);
     effects_.end_guard(tables_, lock, can_write_value(change.mode));
     const MemberId predecessor = tables_.custody.find_claim(change.id)->predecessor;
-    store_.set_state(lock,
-                     {.holder = sender_,
-                      .predecessor = predecessor,
-                      .mode = change.mode,
-                      .is_unconfirmed = true,
-                      .release_effect = tables_.custody.get_release_effect(lock, predecessor)});
+    store_.set_state(lock, {.holder = sender_,
+                            .predecessor = predecessor,
+                            .mode = change.mode,
+                            .is_unconfirmed = true,
+                            .release_effect = tables_.custody.get_release_effect(lock, predecessor),
+                            .is_on_page = store_.get_lock(lock).state.is_on_page});
   }
 
   // Also for a repeated request, since the reply lets the sender release its lock.

@@ -74,6 +74,7 @@ Status PageService::read_page(LockId id, MonotonicTime deadline, PageCallback ca
     return make_lock_error(id, "must hold a mode above CR to read its page");
   }
   const std::string name(table_[lock].name.get_view());
+  table_.record_page_read(lock);
   // A writer's guard follows the read, whose probe it would fail.
   auto finish_read = [this, name, mode, callback = std::move(callback)](const PageResult& result) {
     if (can_write_value(mode)) {

@@ -13,7 +13,8 @@ struct EncodedLockState {
   MemberId predecessor;
   Mode mode;
   bool is_orphan;
-  std::uint8_t adoption_bits;  // Bit 0 is is_unconfirmed, and the others are release_effect.
+  // Bit 0 is is_unconfirmed, bits 1 and 2 are release_effect, and bit 3 is is_on_page.
+  std::uint8_t adoption_bits;
   MemberId overlapping_member;
 };
 struct PutGroupOperation {
@@ -77,9 +78,11 @@ Operation read_operation(Decoder& decoder) {
   return operation;
 }
 
+constexpr int kIsOnPageBit = 8;
+
 EncodedLockState encode_state(const StoredLockState& state) {
-  const int adoption_bits =
-      (static_cast<int>(state.release_effect) << 1) | (state.is_unconfirmed ? 1 : 0);
+  const int adoption_bits = (static_cast<int>(state.release_effect) << 1) |
+                            (state.is_unconfirmed ? 1 : 0) | (state.is_on_page ? kIsOnPageBit : 0);
   return {state.holder,
           state.predecessor,
           state.mode,
@@ -89,7 +92,7 @@ EncodedLockState encode_state(const StoredLockState& state) {
 }
 
 StoredLockState decode_state(const EncodedLockState& state) {
-  const int release_effect = state.adoption_bits >> 1;
+  const int release_effect = (state.adoption_bits & ~kIsOnPageBit) >> 1;
   if (release_effect > static_cast<int>(ReleaseEffect::keeps_orphan)) {
     throw ProtocolError("a lock's state has an unknown release effect");
   }
@@ -99,7 +102,8 @@ StoredLockState decode_state(const EncodedLockState& state) {
           state.is_orphan,
           (state.adoption_bits & 1) != 0,
           state.overlapping_member,
-          static_cast<ReleaseEffect>(release_effect)};
+          static_cast<ReleaseEffect>(release_effect),
+          (state.adoption_bits & kIsOnPageBit) != 0};
 }
 
 std::uint64_t compute_stored_size(std::uint64_t lock_count, std::uint64_t group_count,

@@ -57,7 +57,7 @@ StoredLock StoredLockTable::get_lock(PoolIndex lock) const {
           record.group,
           {record.holder, record.predecessor, static_cast<Mode>(record.mode), record.is_orphan != 0,
            record.is_unconfirmed != 0, record.overlapping_member,
-           static_cast<ReleaseEffect>(record.release_effect)},
+           static_cast<ReleaseEffect>(record.release_effect), record.is_on_page != 0},
           ranges_.get_range(lock)};
 }
 
@@ -301,6 +301,7 @@ void StoredLockTable::store_state(PoolIndex lock, const StoredLockState& state) 
   record.is_orphan = state.is_orphan ? 1 : 0;
   record.is_unconfirmed = state.is_unconfirmed ? 1 : 0;
   record.release_effect = static_cast<std::uint64_t>(state.release_effect);
+  record.is_on_page = state.is_on_page ? 1 : 0;
 }
 
 void StoredLockTable::assign_text(WideStoredName& text, std::string_view bytes) {

@@ -33,6 +33,7 @@ struct StoredLockState {
   MemberId overlapping_member = MemberId::none;
   // It applies to an orphan, which then results from an adoption that was never delivered.
   ReleaseEffect release_effect = ReleaseEffect::refused;
+  bool is_on_page = false;  // A holder has seen that its name is that of a page.
 
   bool operator==(const StoredLockState&) const = default;
 };
@@ -121,6 +122,7 @@ class StoredLockTable {
     std::uint64_t is_orphan : 1;
     std::uint64_t is_unconfirmed : 1;
     std::uint64_t release_effect : 2;
+    std::uint64_t is_on_page : 1;
     MemberId origin;
     MemberId holder;
     MemberId predecessor;

@@ -32,6 +32,8 @@ struct LockChange {
   AddedField<8, EncodedRange> range;
   // Only with `raise`: the recovery for which the sender's handler has adopted the lock, if any.
   AddedField<9, MemberId> predecessor;
+  // Only with `raise`: the lock's value has a page's stamp, or its holder has read the page.
+  AddedField<9, bool> is_on_page;
 };
 
 struct GroupDescription {

@@ -49,6 +49,7 @@ bool Adopter::has_adopted_write_lock(LockspaceId lockspace) {
 
 void Adopter::record_recovery_start(MemberId departed) {
   if (running_recoveries_.empty()) {
+    page_name_order_.clear();
     page_names_.clear();
   }
   for (auto& [lockspace, handler] : handlers_) {
@@ -60,6 +61,21 @@ void Adopter::record_recovery_start(MemberId departed) {
     });
   }
   running_recoveries_.push_back(departed);
+}
+
+// A checkpoint during a long recovery may confirm any number of pages.
+void Adopter::record_page(std::string_view name) {
+  constexpr std::size_t kMaxPageNameCount = 16'384;
+  if (running_recoveries_.empty()) {
+    return;
+  }
+  if (const auto [entry, is_new] = page_names_.emplace(name); is_new) {
+    page_name_order_.push_back(entry);
+  }
+  if (page_name_order_.size() > kMaxPageNameCount) {
+    page_names_.erase(page_name_order_.front());
+    page_name_order_.pop_front();
+  }
 }
 
 bool Adopter::have_handler_requests_ended(std::uint64_t count) {

@@ -37,11 +37,7 @@ class Adopter {
     handlers_[lockspace].completed_recoveries.push_back(departed);
   }
   // The application has used `name` as that of a page.
-  void record_page(std::string_view name) {
-    if (!running_recoveries_.empty()) {
-      page_names_.emplace(name);
-    }
-  }
+  void record_page(std::string_view name);
   // Whether that handler still holds or awaits a write lock that it has adopted since this node
   // last had no running recovery.
   bool has_adopted_write_lock(LockspaceId lockspace);
@@ -83,7 +79,9 @@ class Adopter {
   PersistentLockPublisher& publisher_ = requester_.get_link().get_publisher();
   std::vector<MemberId> running_recoveries_;
   std::map<LockspaceId, HandlerState> handlers_;
-  std::set<std::string, std::less<>> page_names_;  // Since this node last had no running recovery.
+  // The latest ones since this node last had no running recovery.
+  std::set<std::string> page_names_;
+  std::deque<std::set<std::string>::iterator> page_name_order_;
   bool is_record_full_ = false;
   std::uint64_t handler_request_count_ = 0;
   std::deque<LockId> handler_requests_;  // The latest ones, from the oldest that may be pending.

@@ -98,6 +98,15 @@ class LockTable {
                        [&](LockExtension& extension) { values_.assign(extension.value, field); });
     }
   }
+  // Whether the lock shows that its name is that of a page.
+  bool is_on_page(LockIndex lock) const {
+    return has_page_stamp(get_latest_value(lock)) || get_extension(lock).has_read_page;
+  }
+  void record_page_read(LockIndex lock) {
+    if (!is_on_page(lock)) {
+      update_extension(lock, [](LockExtension& extension) { extension.has_read_page = true; });
+    }
+  }
   void stage_value(PoolIndex lock, const ValueField& field);
   void commit_staged_value(LockIndex lock);
   // While the flag is cleared, commit_staged_value() leaves the staged value alone.

@@ -24,12 +24,14 @@ LockChange PersistentLockPublisher::raise_mode(PoolIndex lock) {
   const auto predecessor = predecessors_.find(table_.get_lock_id(lock));
   const bool has_predecessor =
       predecessor != predecessors_.end() && context_.view.protocol_version >= 9;
+  const bool is_on_page = context_.view.protocol_version >= 9 && table_.is_on_page(lock);
   return {.type = LockChangeType::raise,
           .id = publication.id,
           .mode = publication.mode,
           .name = std::string(table_[lock].name.get_view()),
           .range = {EncodedRange(table_.get_range(lock))},
-          .predecessor = {has_predecessor ? predecessor->second : MemberId::none}};
+          .predecessor = {has_predecessor ? predecessor->second : MemberId::none},
+          .is_on_page = {is_on_page}};
 }
 
 // An attachment can end at any time without a message, so an attached lock has its own group.

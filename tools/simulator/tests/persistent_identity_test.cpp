@@ -303,8 +303,40 @@ INSTANTIATE_TEST_SUITE_P(, OrphanOnPageTest,
                                           testing::Values(Mode::PR, Mode::EX),
                                           testing::Values("", "id")));
 
+// PAGE-16.
+TEST_P(OrphanOnPageTest, HandlerTakesWrittenPageWhoseStampOrphanHasSeen) {
+  const auto [failed_node, mode, global_id] = GetParam();
+  attach_page(failed_node, row_.name, /*is_on_disk=*/true);
+  run_for(2s);  // The page's guard ends.
+  create_orphan(3, {row_.name, mode}, global_id);
+  crash_node(failed_node);
+  EXPECT_EQ(adopt_lock(1 - failed_node, {}, row_), StatusCode::ok);
+}
+
+// Two failures freeze some of the guard names, and the log has to be loaded.
+TEST_F(PersistentIdentityTest, HandlerPassesOnlyOrphansWhoseHolderHasReadPage) {
+  std::vector<NamedMode> locks;
+  for (int index = 0; index < 40; ++index) {
+    const NamedMode& lock = locks.emplace_back(NamedMode{fmt::format("@3/row/{}", index)});
+    const TransactionHandle transaction = cluster_.begin_transaction(3);
+    const LockId id = acquire_lock(3, transaction, lock);
+    const auto read_page = [id](Engine& engine) {
+      return engine.read_page(id, kNever, [](const PageResult&) {});
+    };
+    ASSERT_TRUE(index % 2 == 0 || cluster_.call_engine(3, read_page).is_ok());
+    ASSERT_EQ(prepare_transaction(3, transaction, lock.name), StatusCode::ok);
+    end_transaction(3, transaction, /*orphan=*/true);
+  }
+  run_for(2s);
+  acquire_lock(2, {}, {"second"});
+  cluster_.crash_node(2, /*refuses_connections=*/true);
+  crash_node(0);
+  for (std::size_t index = 0; index < locks.size(); ++index) {
+    EXPECT_EQ(adopt_lock(1, {}, locks[index]) == StatusCode::ok, index % 2 != 0) << index;
+  }
+}
+
 TEST_F(PersistentIdentityTest, HandlerTakesWrittenPageBesideOrphanOnceItHasConfirmedIt) {
-  attach_page(0, row_.name, /*is_on_disk=*/true);
   create_orphan(3, {row_.name, Mode::PR}, "id");
   crash_node(0);
   EXPECT_EQ(adopt_lock(1, {}, row_), StatusCode::retryable);
