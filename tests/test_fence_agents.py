@@ -322,7 +322,7 @@ def move_node_to_other_host(cluster, holder):
     cluster.config_file.write_text(
         head + "id = 2\n" + re.sub(r'address = "[^:]*', 'address = "127.0.0.3', tail, count=1))
     cluster.spawn_node(2)
-    wait_for_log(cluster, 2, "still selects the node's previous host")
+    wait_for_log(cluster, 2, "still selects an earlier host")
     assert "2" not in str(cluster.get_info(0)["member_ids"])
 
 
@@ -348,7 +348,7 @@ def test_member_with_options_of_previous_host_runs_no_agent(start_with_holder):
     wait_for_join(cluster)
     options_file.write_text(options.replace(PASSWORD, "rotated"))
     cluster.stop_node(2, signal.SIGKILL)
-    wait_for_fence_problem(cluster, "still selects the node's previous host")
+    wait_for_fence_problem(cluster, "still selects an earlier host")
     assert not read_attempts(cluster)
     options_file.write_text(options.replace("2.power", "3.power"))
     wait_until(lambda: read_power(cluster, 3) == "off", "the new host is fenced")

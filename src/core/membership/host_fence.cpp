@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <utility>
+
 #include "membership/node_history.hpp"
 
 namespace interlock {
@@ -19,7 +21,8 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
       return "was not started, since the configuration file is invalid or gives the node another "
              "address, so its options may name a new host";
     case kAgentOptionsStale:
-      return "was not started, since its fence_options_file still selects the node's previous host";
+      return "was not started, since its fence_options_file still selects an earlier host of the "
+             "node";
     default:
       return fmt::format("exited with status {}", outcome);
   }
@@ -33,15 +36,20 @@ FenceTarget make_fence_target(const MembershipRecord& record, const MembershipCo
                               std::uint64_t options_digest) {
   FenceTarget target = get_fence_target(record, config.node);
   const std::uint64_t host_hash = hash_address(config.address.substr(0, config.address.rfind(':')));
-  if (target.host_hash != host_hash) {
-    target = {.host_hash = host_hash, .former_options_digest = target.options_digest};
+  std::vector<FenceHost>& former_hosts = target.former_hosts;
+  if (target.host.host_hash != host_hash) {
+    former_hosts.push_back(std::exchange(target.host, {host_hash}));
   }
   if (options_digest != 0) {
-    target.options_digest = options_digest;
+    target.host.options_digest = options_digest;
   }
-  // The driver has accepted these options, so the operator has confirmed them for this host.
-  if (target.former_options_digest == options_digest) {
-    target.former_options_digest = 0;
+  // The driver has accepted `options_digest`, so the operator has confirmed it for this host.
+  std::erase_if(former_hosts, [=](const FenceHost& former) {
+    return former.host_hash == host_hash || former.options_digest == 0 ||
+           former.options_digest == options_digest;
+  });
+  if (former_hosts.size() > FenceTarget::kMaxFormerHostCount) {
+    former_hosts.erase(former_hosts.begin());
   }
   return target;
 }

@@ -22,9 +22,10 @@ struct AgentRequest {
   NodeId node = 0;
   MonotonicTime deadline;
   std::uint64_t address_hash = 0;  // Of the incarnation to fence.
-  // Unless it is 0, options with this digest select the node's previous host. The driver uses them
-  // only if they have the operator's confirmation for the present one.
-  std::uint64_t former_options_digest = 0;
+  // Options with one of these digests select an earlier host of the node. The driver uses them only
+  // if they have the operator's confirmation for the present one.
+  std::vector<FenceHost> former_hosts;
+  bool is_new_host = false;  // The unfencing precedes the node's first join on this host.
 };
 
 // Reported once no process of the attempt can run any more.

@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+using Digests = std::vector<std::uint64_t>;
+
 constexpr std::size_t kNodeCount = 4;
 constexpr NodeMask kNodes = get_first_nodes(kNodeCount);
 constexpr Duration kTimeout = 5s;
@@ -81,15 +83,22 @@ class HostFenceTest : public MembershipTest {
     });
   }
 
-  // Returns the former_options_digest of the unfencing.
-  std::uint64_t restart_at_address(NodeId node, std::string address) {
+  std::vector<std::uint64_t> list_former_digests() const {
+    std::vector<std::uint64_t> digests;
+    std::ranges::transform(last_request_.former_hosts, std::back_inserter(digests),
+                           &FenceHost::options_digest);
+    return digests;
+  }
+
+  // Returns the former digests that the unfencing has got.
+  std::vector<std::uint64_t> restart_at_address(NodeId node, std::string address) {
     cluster_.leave_nodes(get_node_bit(node));
     expect_stable_members(kNodes & ~get_node_bit(node), 0);
     MembershipConfig config = cluster_.make_config(node);
     config.address = std::move(address);
     cluster_.start_process(config);
     expect_members_within(kNodes, 2s);
-    return last_request_.former_options_digest;
+    return list_former_digests();
   }
 
   Duration agent_duration_ = 200ms;
@@ -132,21 +141,31 @@ TEST_P(HostFenceTest, RunsNoAgentAfterLeaveWithoutWriteLock) {
 }
 
 TEST_P(HostFenceTest, NamesOptionsOfFormerHostToUnfencingAndFence) {
-  EXPECT_EQ(restart_at_address(3, "host-3:7001"), 0);
+  EXPECT_EQ(restart_at_address(3, "host-3:7001"), Digests{});
   options_digest_ = 2;
-  EXPECT_EQ(restart_at_address(3, "other:7001"), 1);
-  EXPECT_EQ(restart_at_address(3, "other:7001"), 1);
+  EXPECT_EQ(restart_at_address(3, "other:7001"), Digests{1});
+  EXPECT_EQ(restart_at_address(3, "other:7001"), Digests{1});
   last_request_ = {};
   cluster_.kill_nodes(0x8);
   expect_members_within(0x7, 4s);
-  EXPECT_EQ(last_request_.former_options_digest, 1);
+  EXPECT_EQ(list_former_digests(), Digests{1});
+}
+
+TEST_P(HostFenceTest, KeepsOptionsOfEachFormerHostUntilNodeReturnsToIt) {
+  options_digest_ = 2;
+  restart_at_address(3, "second:7000");
+  EXPECT_EQ(restart_at_address(3, "renumbered:7000"), (Digests{1, 2}));
+  options_digest_ = 3;
+  EXPECT_EQ(restart_at_address(3, "third:7000"), (Digests{1, 2}));
+  options_digest_ = 1;
+  EXPECT_EQ(restart_at_address(3, "host-3:7000"), (Digests{2, 3}));
 }
 
 TEST_P(HostFenceTest, FencesWithFormerOptionsThatUnfencingHasAccepted) {
-  EXPECT_EQ(restart_at_address(3, "other:7000"), 1);
+  EXPECT_EQ(restart_at_address(3, "other:7000"), Digests{1});
   cluster_.kill_nodes(0x8);
   expect_members_within(0x7, 4s);
-  EXPECT_EQ(last_request_.former_options_digest, 0);
+  EXPECT_EQ(list_former_digests(), Digests{});
 }
 
 TEST_P(HostFenceTest, StoresFenceTargetOnlyOnceProtocolVersionHasIt) {
@@ -155,13 +174,13 @@ TEST_P(HostFenceTest, StoresFenceTargetOnlyOnceProtocolVersionHasIt) {
     record.node_histories.clear();
   });
   cluster_.run_for(1s);
-  EXPECT_EQ(restart_at_address(3, "other:7000"), 0);
+  EXPECT_EQ(restart_at_address(3, "other:7000"), Digests{});
   EXPECT_TRUE(cluster_.get_record().node_histories.empty());
   cluster_.change_record([](auto& record) {
     EXPECT_TRUE(raise_protocol_version(record, kFenceTargetProtocolVersion));
   });
   cluster_.run_for(1s);
-  EXPECT_EQ(restart_at_address(3, "third:7000"), 1);
+  EXPECT_EQ(restart_at_address(3, "third:7000"), Digests{1});
 }
 
 TEST_P(HostFenceTest, DelaysRejoinUntilAbandonedAgentHasEnded) {

@@ -14,7 +14,7 @@ void HostFencer::install_record(MonotonicTime now, const MembershipRecord& recor
     if (fence.runner == self) {
       if (!std::exchange(attempt.is_started, true)) {
         requests_.push_back({node, attempt.deadline, fence.address_hash,
-                             get_fence_target(record, node).former_options_digest});
+                             get_fence_target(record, node).former_hosts});
       }
     } else if (fence.state != HostFenceState::pending || fence.runner != MemberId::none) {
       attempt = {};

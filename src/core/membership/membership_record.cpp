@@ -157,6 +157,8 @@ void validate_record(const MembershipRecord& record) {
     require(record.protocol_version >= kFenceTargetProtocolVersion ||
                 history.fence_target.value == FenceTarget(),
             "protocol_version is too low for its fence targets");
+    require(history.fence_target.value.former_hosts.size() <= FenceTarget::kMaxFormerHostCount,
+            "a node has too many former hosts");
   }
 }
 

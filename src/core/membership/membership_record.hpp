@@ -57,12 +57,19 @@ struct MemberEntry {
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }
 };
 
-// The host of the newest incarnation of a node with a fence agent. See host_fence.hpp.
+struct FenceHost {
+  std::uint64_t host_hash = 0;       // Of the address without its port.
+  std::uint64_t options_digest = 0;  // Of the agent's options that select a host, or 0 if unknown.
+
+  bool operator==(const FenceHost&) const = default;
+};
+
+// The hosts of a node with a fence agent. See host_fence.hpp.
 struct FenceTarget {
-  std::uint64_t host_hash = 0;  // Of the address without its port.
-  // Digests of the agent's options that select a host. 0 stands for unknown.
-  std::uint64_t options_digest = 0;
-  std::uint64_t former_options_digest = 0;  // Those of the node's previous host.
+  static constexpr std::size_t kMaxFormerHostCount = 8;
+
+  FenceHost host;                       // That of its newest incarnation.
+  std::vector<FenceHost> former_hosts;  // Oldest first.
 
   bool operator==(const FenceTarget&) const = default;
 };

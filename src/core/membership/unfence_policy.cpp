@@ -15,10 +15,8 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
                                                            bool has_running_member) {
   const HostFence* const entry = find_host_fence(record, config_.node);
   const HostFence fence = entry != nullptr ? *entry : HostFence{.state = HostFenceState::fenced};
-  const std::uint64_t former_options_digest =
-      make_fence_target(record, config_, /*options_digest=*/0).former_options_digest;
-  const FenceVersion version{fence.member, fence.attempt_count, fence.runner,
-                             former_options_digest};
+  const FenceTarget target = make_fence_target(record, config_, /*options_digest=*/0);
+  const FenceVersion version{fence.member, fence.attempt_count, fence.runner, target.former_hosts};
   if (std::exchange(version_, version) != version) {
     version_time_ = now;
   }
@@ -32,9 +30,11 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
     next_request_time_ = kNever;
     requested_version_ = version_;
     unfence_wait_ = config_.fence_agent_timeouts.at(config_.node);
-    requests_.push_back({.node = config_.node,
-                         .deadline = now + unfence_wait_,
-                         .former_options_digest = former_options_digest});
+    requests_.push_back(
+        {.node = config_.node,
+         .deadline = now + unfence_wait_,
+         .former_hosts = target.former_hosts,
+         .is_new_host = target.host != get_fence_target(record, config_.node).host});
   }
   return last_error_.empty() ? "waiting for the fence agent to unfence this host" : last_error_;
 }

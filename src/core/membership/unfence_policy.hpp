@@ -25,8 +25,8 @@ class UnfencePolicy {
   Duration get_required_duration() const { return fence_wait_ + unfence_wait_; }
 
  private:
-  // Changes whenever an attempt to fence this node starts or ends, and with former_options_digest.
-  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId, std::uint64_t>;
+  // Changes whenever an attempt to fence this node starts or ends, and with its former hosts.
+  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId, std::vector<FenceHost>>;
 
   std::optional<std::string> find_fence_wait(MonotonicTime now, const MembershipRecord& record,
                                              const HostFence& fence, bool has_running_member);

@@ -15,8 +15,8 @@ namespace {
 constexpr std::size_t kMaxNamedProcessCount = 8;
 
 bool selects_former_host(const AgentInvocation& invocation, const AgentRequest& request) {
-  return request.former_options_digest != 0 &&
-         hash_target_options(invocation.options) == request.former_options_digest &&
+  return std::ranges::count(request.former_hosts, hash_target_options(invocation.options),
+                            &FenceHost::options_digest) != 0 &&
          !has_host_confirmation(invocation.options, invocation.host);
 }
 
@@ -25,7 +25,8 @@ std::optional<AgentInvocation> load_own_invocation(const NodeConfig& node,
                                                    const AgentRequest& request) try {
   return load_invocation(node);
 } catch (const std::exception&) {
-  if (node.fence_action != FenceAction::reboot || request.former_options_digest != 0) {
+  if (node.fence_action != FenceAction::reboot ||
+      (request.is_new_host && !request.former_hosts.empty())) {
     throw;
   }
   return std::nullopt;
