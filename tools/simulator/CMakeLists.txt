@@ -47,6 +47,7 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/range_lock_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp tests/cancelled_drain_test.cpp
+                   tests/forwarded_request_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
                    tests/orphan_scale_test.cpp

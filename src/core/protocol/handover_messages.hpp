@@ -19,6 +19,9 @@ struct PredecessorMessage {
   FencingToken last_token = 0;  // Of the sender's FencingClock.
 };
 
+// A LookupMessage for this name is also a probe of ForwardedRequestTable.
+inline constexpr std::string_view kProbeName = "probe";
+
 // Asks a predecessor whether it masters `name`.
 struct LookupMessage {
   static constexpr MessageType kType = 26;
@@ -30,6 +33,8 @@ struct LookupReply {
   std::string_view name;
   bool is_mastered = false;
   FencingToken last_token = 0;  // Of the sender's FencingClock.
+  // For kProbeName: the hashes of the receiver's names whose requests wait for a sealed resource.
+  AddedField<9, std::vector<std::uint64_t>> sealed_name_hashes;
 };
 
 // Identifies one of a sender's concurrent rounds. It is 0 before version 9, where none overlap.

@@ -218,6 +218,7 @@ void LockTable::set_request_state(LockIndex lock, RequestState state) {
   RequestRecord& request = get_request(lock);
   if (state == RequestState::queued && std::exchange(request.is_in_unqueued_list_, false)) {
     unqueued_requests_.erase(requests_, locks_[lock].request);
+    sent_requests_.remove_request(request);
   }
   if (request.state_ == RequestState::queued) {
     wait_index_.remove_wait(lock);
@@ -256,6 +257,7 @@ void LockTable::end_request(LockIndex lock, bool is_granted) {
   } else if (request.is_in_unqueued_list_) {
     unqueued_requests_.erase(requests_, index);
   }
+  sent_requests_.remove_request(request);
   if (request.state_ == RequestState::undelivered) [[unlikely]] {
     wait_index_.remove_undelivered_wait(lock);
   }

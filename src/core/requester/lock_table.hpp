@@ -5,6 +5,7 @@
 #include "base/sparse_array.hpp"
 #include "protocol/lockspace_usage.hpp"
 #include "requester/lock_name_index.hpp"
+#include "requester/sent_request_index.hpp"
 #include "requester/wait_index.hpp"
 
 namespace interlock {
@@ -209,6 +210,9 @@ class LockTable {
   const Pool<RequestRecord>& get_requests() const { return requests_; }
   // The requests that no master has queued yet, by RequestRecord::dispatch_time.
   const IndexList<RequestRecord>& get_unqueued_requests() const { return unqueued_requests_; }
+  // A request leaves it when it is queued or ends.
+  SentRequestIndex& get_sent_requests() { return sent_requests_; }
+  const SentRequestIndex& get_sent_requests() const { return sent_requests_; }
   const WaitIndex& get_wait_index() const { return wait_index_; }
   const TransactionTable& get_transactions() const { return transactions_; }
   TransactionTable& get_transactions() { return transactions_; }
@@ -280,6 +284,7 @@ class LockTable {
   TransactionTable transactions_;
   WaitIndex wait_index_{locks_, requests_, transactions_};
   IndexList<RequestRecord> unqueued_requests_;
+  SentRequestIndex sent_requests_{requests_};
   std::uint64_t last_request_number_ = 0;
   std::uint64_t last_generation_;  // A record has only its low bits.
   std::array<LockspaceUsage, kMaxLockspaceCount> usages_;

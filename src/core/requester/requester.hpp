@@ -108,6 +108,12 @@ class Requester {
   // Whether the lock's request is the only one of a transaction that other nodes already serve.
   // A wait for the window would only prolong the locks of that transaction.
   bool continues_transaction(PoolIndex lock) const;
+  // Whether an unanswered request for `name` was sent to a node other than `node`. It may have yet
+  // to be forwarded, so a request to `node` could overtake it.
+  bool has_other_route(const HashedName& name, NodeId node) const {
+    return table_.get_sent_requests().may_contain(name.hash) && search_other_route(name, node);
+  }
+  bool search_other_route(const HashedName& name, NodeId node) const;
   Status add_to_backlog(PoolIndex lock, const HashedName& name, NodeId node);
   // Returns the number of the new entry of unsent_requests_.
   std::uint64_t add_unsent_request(PoolIndex lock, const HashedName& name);

@@ -123,13 +123,18 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
           [[unlikely]] {
         return add_to_backlog(lock, name, node);
       }
-      if (has_predecessor && !try_dispatch_predecessors(lock, name)) [[unlikely]] {
+      if ((has_predecessor || (has_other_route(name, node) && !request.has_flag(kAdoption))) &&
+          !try_dispatch_predecessors(lock, name)) [[unlikely]] {
         return {};
       }
     }
     table_.set_request_state(lock, RequestState::admitted);
     request.flags |= request.has_flag(kAdoption) ? 0 : predict_upgrade(request.mode);
     admission.limit_wait(lock);
+    if (!request.has_flag(kAdoption)) {
+      record.has_common_route = true;
+      table_.get_sent_requests().add_request(table_[lock].request, name.hash);
+    }
     link_.send_acquire(lock, node);
     return {};
   }
@@ -139,6 +144,7 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     context_.observer->handle_delegated_grant(table_.get_lock_id(delegation), name, request.mode);
   } else if (grants_[lock].state == GrantState::requested) {
     add_unsent_request(lock, name);
+    table_.get_sent_requests().add_request(table_[lock].request, name.hash);
     return {};  // The answer to the reservation decides.
   } else {
     grants_.set_grant(lock, request.has_flag(kPersistent) ? GrantKind::provisional_mode
@@ -148,6 +154,19 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
   ++context_.statistics.local_grant_count;
   completer_.grant_request(lock);
   return {};
+}
+
+[[gnu::noinline]] bool Requester::search_other_route(const HashedName& name, NodeId node) const {
+  bool is_found = false;
+  table_.get_sent_requests().visit_requests(name.hash, [&](const RequestRecord& request) {
+    const LockRecord& lock = table_[request.lock];
+    if (!are_bytes_equal(lock.name.get_view(), name.bytes)) {
+      return true;
+    }
+    is_found = lock.binding.is_routed() && get_node(lock.binding.get_master()) != node;
+    return !is_found && !request.has_common_route;
+  });
+  return is_found;
 }
 
 bool Requester::continues_transaction(PoolIndex lock) const {
@@ -182,7 +201,8 @@ bool Requester::continues_transaction(PoolIndex lock) const {
                                                             const HashedName& name) {
   unsent_requests_.mark_due(name.hash);
   dispatch_due_requests(name.hash);
-  if (unsent_requests_.get_first_entry(name.hash).lock == LockId::none) {
+  if (unsent_requests_.get_first_entry(name.hash).lock == LockId::none &&
+      !has_other_route(name, routes_.find_route(name))) {
     return true;
   }
   unsent_requests_.mark_due(name.hash, add_unsent_request(lock, name));
@@ -202,6 +222,12 @@ bool Requester::continues_transaction(PoolIndex lock) const {
                                (grants_[lock].is_acquired() || link_.has_stale_binding(lock));
     if (may_be_resent || (is_backlogged && !is_due)) {
       return;
+    }
+    if (is_backlogged) {
+      if (const HashedName name(table_[lock].name.get_view());
+          has_other_route(name, routes_.find_route(name))) {
+        return;
+      }
     }
     unsent_requests_.remove_first_entry(name_hash);
     if (is_backlogged && !completer_.finish_cancellation(lock)) {
@@ -240,7 +266,7 @@ Status Requester::prefetch_lock(std::string_view name_bytes, Mode mode) {
   const NodeId node = routes_.find_route(name);
   if (!routes_.needs_round_trip(name) ||
       windows_[context_.view.lockspaces.get_lockspace(name_bytes)].must_wait(node) ||
-      unsent_requests_.may_conflict(name.hash, mode) ||
+      unsent_requests_.may_conflict(name.hash, mode) || has_other_route(name, node) ||
       grants_.find_usable_delegation(name, mode) != 0) {
     return {};
   }

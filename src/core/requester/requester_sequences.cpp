@@ -34,7 +34,8 @@ bool Requester::try_reserve_lock(PoolIndex lock) {
                             table_.get_range(lock).is_whole() &&
                             grants_.find_usable_delegation(name, mode) != 0;
   if (grants_[lock].kind == GrantKind::none && !is_delegated && !context_.is_demoted() &&
-      routes_.needs_round_trip(name) && !unsent_requests_.may_conflict(name.hash, mode)) {
+      routes_.needs_round_trip(name) && !unsent_requests_.may_conflict(name.hash, mode) &&
+      !has_other_route(name, node)) {
     grants_.add_claimed_reservation(lock, mode);
     link_.send_acquire(lock, node);
   }
