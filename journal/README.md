@@ -78,6 +78,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Rebuild](rebuild.md) | In force |
 | [Takeover](takeover.md) | In force |
 | [Live handover](handover.md) | In force |
+| [Overlapping rounds of a handover](handover-overlap.md) | In force |
 | [Order across a takeover](takeover-order.md) | In force |
 | [The view lease](view-lease.md) | In force |
 | [When to demote and promote](demotion-policy.md) | In force |

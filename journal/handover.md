@@ -77,8 +77,8 @@ did not rise: a round moved 256 resources, and took about 8 ms. So "one round at
 
 | Option | Verdict |
 |---|---|
-| Several rounds in flight | Not built. Replies, sealed resources and suspended locks would each need a round number. |
+| Several rounds in flight | [Built later](handover-overlap.md). Replies, sealed resources and suspended locks each need a round number. |
 | Always 1,024 resources | Not built. On a fast network it would lengthen the engine's steps fourfold, and those decide p99 there. |
-| **256 for each 1.5 ms of the previous round trip, up to 1,024** | Chosen. A step grows only where the round trip is several times longer than it. |
+| **256 for each 1.5 ms of the previous round trip, up to 1,024** | Chosen, and still used before protocol version 9. A step grows only where the round trip is several times longer than it. |
 
 In the simulator, 1,200 resources move in 0.48 s at a round trip of 6 ms, where rounds of one slice would need 1.8 s. The only later run on machines had [overlapping leaves](where-the-time-goes.md#two-failures), and shows no gain.

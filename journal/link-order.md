@@ -19,7 +19,7 @@ The first five rows are of direct grants, which have since been [removed](direct
 | A witness's record, and a survivor's restored lock | The survivor's lock is taken to show that the record is outdated. | That holds only if the survivor still has the lock at the master. **A persistent lock may have been replaced** ([PREP-20](bugs/prep-20-replaced-lock-cancels-retention.md)). |
 | Registrations, and the expiry of a lease | Records end before the directory knows their names. | **Was wrong** ([LOCK-10](bugs/lock-10-records-dropped-before-registration.md)). |
 | A range waiter's report, and a converter's | The graph has an edge that never existed. | **Was wrong** ([DL-105](bugs/dl-105-range-exchange-false-deadlock.md)). |
-| A forwarded request, and the same node's later direct one | The later one overtakes. | **Open:** ORDER-32. |
+| A forwarded request, and the same node's later direct one | The later one overtakes. | **Was wrong** ([ORDER-32](bugs/order-32-forwarded-request.md)). The later one now waits, at the origin or at the forwarding node. |
 | The notices of one request, and the resolver's query | A round sees one of two cycles. | **Open:** [DL-100](bugs/dl-100-late-notice.md). |
 
 ## Why the seeds missed them
