@@ -15,7 +15,7 @@ constexpr std::uint32_t kSelectionsPerSlice = 16;
 // kRoundTripPerBackgroundSlice that the previous round took, up to a whole slice.
 constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500);
 // Bounds the work that a slow member has queued.
-constexpr std::size_t kMaxRoundCount = 16;
+constexpr std::size_t kMaxConcurrentRoundCount = 16;
 // Rounds that overlap move at most one lock per kSourceInterval from this node, and all sources
 // together about one per kDestinationInterval to a destination, which has its own load as well.
 constexpr Duration kSourceInterval = std::chrono::microseconds(4);
@@ -94,7 +94,7 @@ MonotonicTime HandoverSender::get_next_selection_time() const {
   if (rounds_.empty()) {
     return retry_time_;
   }
-  return can_overlap_rounds() && !is_scan_finished() && rounds_.size() < kMaxRoundCount &&
+  return can_overlap_rounds() && !is_scan_finished() && rounds_.size() < kMaxConcurrentRoundCount &&
                  suspended_lock_count_ < kMaxLockSliceCount * context_.slice_size
              ? overlap_time_
              : kNever;
