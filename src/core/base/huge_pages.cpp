@@ -53,6 +53,7 @@ PageBuffer HugePageReserve::take_page() {
 }
 
 PageBuffer HugePageCursor::allocate_block(std::size_t size) {
+  idle_pass_count_ = 0;
   const std::size_t rounded_size = (size + kBasePageSize - 1) / kBasePageSize * kBasePageSize;
   if (remainder_.get_size() < rounded_size && size <= kMaxBlockSize && current_reserve != nullptr) {
     remainder_ = current_reserve->take_page();

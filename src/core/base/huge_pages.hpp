@@ -8,6 +8,7 @@
 #include "base/job_executor.hpp"
 #include "base/page_buffer.hpp"
 #include "base/time.hpp"
+#include "base/trim_budget.hpp"
 
 namespace interlock {
 
@@ -55,8 +56,18 @@ class HugePageCursor {
   PageBuffer allocate_block(std::size_t size);
   // Frees the unused part of the current page.
   void clear() { remainder_ = {}; }
+  // The same, once kIdlePassCount calls have followed the latest allocate_block().
+  void trim_memory(TrimBudget& budget) {
+    if (remainder_.get_size() != 0 && ++idle_pass_count_ >= kIdlePassCount && !budget.is_spent()) {
+      budget.consume_bytes(remainder_.get_size());
+      clear();
+    }
+  }
 
  private:
+  static constexpr int kIdlePassCount = HugePageReserve::kIdleTimeout / kTrimInterval;
+
+  int idle_pass_count_ = 0;
   PageBuffer remainder_;
 };
 

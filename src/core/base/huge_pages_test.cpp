@@ -83,6 +83,18 @@ TEST_F(HugePageTest, DividesWholePageAmongBlocks) {
   EXPECT_EQ(get_page_state(page + kHugePageSize - 1), PageState::unmapped);
 }
 
+TEST_F(HugePageTest, IdleCursorFreesRemainderOfItsPage) {
+  cursor_.allocate_block(kMinMappedSize);
+  run_jobs();
+  const PageBuffer block = cursor_.allocate_block(kMinMappedSize);
+  TrimBudget budget;
+  cursor_.trim_memory(budget);
+  EXPECT_EQ(get_page_state(block.get_data() + kMinMappedSize), PageState::resident);
+  trim_container(cursor_);
+  EXPECT_EQ(get_page_state(block.get_data() + kMinMappedSize), PageState::unmapped);
+  EXPECT_EQ(get_page_state(block.get_data()), PageState::resident);
+}
+
 TEST_F(HugePageTest, ReserveKeepsPagesOnlyWhileInUse) {
   MonotonicTime now = MonotonicTime() + HugePageReserve::kIdleTimeout;
   const auto count_new_jobs = [this] {

@@ -187,6 +187,30 @@ TEST(SparseArrayTest, KeepsValuesThroughTrimming) {
   EXPECT_EQ(array.get_element(5), 4U);
 }
 
+// Few hashes give long probe sequences and equal keys, in the small form and beyond it.
+TEST(SegmentedIndexTest, MatchesOrderedSetWhileItGrows) {
+  std::mt19937_64 random(1);
+  std::vector<std::uint64_t> hashes(700);
+  std::ranges::generate(hashes, std::ref(random));
+  const auto get_hash = [&](PoolIndex entry) { return hashes[entry % hashes.size()]; };
+  SegmentedIndex index;
+  for (const PoolIndex entry_limit : {100U, 1800U, 4 * SegmentedIndex::kMaxSmallSize, 10U}) {
+    std::set<PoolIndex> expected_entries;
+    for (int step = 0; step < 50'000; ++step) {
+      const PoolIndex entry = 1 + random() % entry_limit;
+      const bool is_present = expected_entries.erase(entry) != 0;
+      ASSERT_EQ(index.find(get_hash(entry), [&](PoolIndex other) { return other == entry; }),
+                is_present ? entry : 0);
+      ASSERT_EQ(index.erase(get_hash(entry), entry), is_present);
+      if (!is_present) {
+        index.insert(get_hash(entry), entry);
+        expected_entries.insert(entry);
+      }
+    }
+    index.clear();
+  }
+}
+
 TEST(NameTableTrimTest, FindsRemainingNamesAfterShrinking) {
   NameTable<PooledRecord> table;
   for (PoolIndex index = 1; index <= 2 * kBurstSize; ++index) {

@@ -81,9 +81,7 @@ class Pool {
   // Discards the free pages of chunks that have had no allocation for kIdlePassCount calls, so a
   // load that merely fluctuates causes no page faults.
   void trim_memory(TrimBudget& budget) {
-    if (size_ < end_ / 2) {
-      huge_pages_.clear();
-    }
+    huge_pages_.trim_memory(budget);
     for (std::size_t index = chunks_.size(); index-- > 1 && !budget.is_spent();) {
       Chunk& chunk = chunks_[index];
       if (chunk.has_freed_slot && ++chunk.idle_pass_count >= kIdlePassCount) {

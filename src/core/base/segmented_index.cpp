@@ -23,16 +23,30 @@ void SegmentedIndex::insert(std::uint64_t hash, PoolIndex index) {
   if (index >> kIndexBitCount != 0) [[unlikely]] {
     throw std::bad_alloc();
   }
-  Segment& segment = segments_[get_segment_index(hash)];
-  if (100 * std::size_t{segment.entry_count} >= kMaxLoadPercent * kSlotCount * segment.bucket_count)
-      [[unlikely]] {
-    segment.resize_buckets(huge_pages_);
+  if (segments_.empty()) {
+    if (small_index_.get_size() < kMaxSmallSize) [[likely]] {
+      return small_index_.insert(get_small_key(hash), index);
+    }
+    create_segments();
   }
-  segment.store_entry(get_tag(hash), index);
-  ++segment.entry_count;
+  segments_[get_segment_index(hash)].insert_entry(get_tag(hash), index, huge_pages_);
+}
+
+[[gnu::noinline]] void SegmentedIndex::create_segments() {
+  std::vector<Segment> segments(kSegmentCount);
+  for (const auto [key, index] : small_index_.get_slots()) {
+    if (index != 0) {
+      segments[key % kSegmentCount].insert_entry(key / kSegmentCount, index, huge_pages_);
+    }
+  }
+  segments_ = std::move(segments);
+  small_index_ = {};
 }
 
 bool SegmentedIndex::erase(std::uint64_t hash, PoolIndex index) {
+  if (segments_.empty()) {
+    return small_index_.erase(get_small_key(hash), index);
+  }
   Segment& segment = segments_[get_segment_index(hash)];
   const std::uint32_t tag = get_tag(hash);
   const auto [bucket, slot] =
@@ -52,13 +66,16 @@ bool SegmentedIndex::erase(std::uint64_t hash, PoolIndex index) {
 }
 
 void SegmentedIndex::clear() {
-  for (Segment& segment : segments_) {
-    segment = {};
-  }
+  segments_.clear();
+  small_index_ = {};
   huge_pages_.clear();
 }
 
 void SegmentedIndex::trim_memory(TrimBudget& budget) {
+  if (segments_.empty()) {
+    return;
+  }
+  huge_pages_.trim_memory(budget);
   for (std::size_t count = 0; count < kTrimmedSegmentCount && !budget.is_spent(); ++count) {
     Segment& segment = segments_[++trim_cursor_ % kSegmentCount];
     // A single page must be emptier, since a smaller segment is resized to a lower load.
@@ -69,9 +86,6 @@ void SegmentedIndex::trim_memory(TrimBudget& budget) {
             min_load_percent * kSlotCount * segment.bucket_count) {
       budget.consume_bytes(2 * segment.bucket_count * sizeof(Bucket));
       segment.resize_buckets(huge_pages_);
-      if (segment.bucket_count < kMinHugeBucketCount) {
-        huge_pages_.clear();
-      }
     }
   }
 }
@@ -91,6 +105,15 @@ void SegmentedIndex::Segment::swap(Segment& other) noexcept {
   ends_huge_page = other.ends_huge_page;
   other.entry_count = fields.first;
   other.ends_huge_page = fields.second;
+}
+
+void SegmentedIndex::Segment::insert_entry(std::uint32_t tag, PoolIndex index,
+                                           HugePageCursor& huge_pages) {
+  if (100 * std::size_t{entry_count} >= kMaxLoadPercent * kSlotCount * bucket_count) [[unlikely]] {
+    resize_buckets(huge_pages);
+  }
+  store_entry(tag, index);
+  ++entry_count;
 }
 
 // NOLINTNEXTLINE(readability-make-member-function-const): the segment owns its buckets.

@@ -8,18 +8,25 @@
 #include <vector>
 
 #include "base/pool.hpp"
+#include "base/small_index.hpp"
 
 namespace interlock {
 
 // Maps 64-bit hashes to pool indexes below 2^28, in about 8 bytes per entry. It is split into
 // segments that grow one at a time, so that no insertion rehashes more than 1/512 of it. Unlike
 // with a library's hash set, most searches read one cache line, which can be prefetched. It keeps
-// 29 bits of each hash. Not thread-safe.
+// 29 bits of each hash. Until it first exceeds kMaxSmallSize entries it is a SmallIndex instead,
+// since even a few short-lived entries would draw every segment into the cache. Not thread-safe.
 class SegmentedIndex {
  public:
+  static constexpr std::uint32_t kMaxSmallSize = 1024;
+
   // Returns the first index with `hash` for which is_match(index) is true, or 0.
   template <typename Predicate>
   PoolIndex find(std::uint64_t hash, const Predicate& is_match) const {
+    if (segments_.empty()) {
+      return small_index_.find(get_small_key(hash), is_match);
+    }
     const auto [bucket, slot] =
         segments_[get_segment_index(hash)].find_slot(get_tag(hash), is_match);
     return bucket != nullptr ? bucket->get_index(slot) : 0;
@@ -32,6 +39,9 @@ class SegmentedIndex {
   // Starts to load the cache line at which a search for `hash` begins, and the next one, which
   // receives the entries that find it full.
   void prefetch_slot(std::uint64_t hash) const {
+    if (segments_.empty()) {
+      return;
+    }
     const Segment& segment = segments_[get_segment_index(hash)];
     const std::size_t position = segment.get_home_position(get_tag(hash));
     prefetch_cache_line(segment.buckets + position);
@@ -123,6 +133,7 @@ class SegmentedIndex {
       return {};
     }
 
+    void insert_entry(std::uint32_t tag, PoolIndex index, HugePageCursor& huge_pages);
     // Needs an empty slot.
     void store_entry(std::uint32_t tag, PoolIndex index);
     // Rehashes into the number of buckets that suits entry_count.
@@ -141,8 +152,16 @@ class SegmentedIndex {
     const std::uint32_t tag = hash >> (64 - kTagBitCount);
     return tag + (static_cast<std::uint16_t>(tag) == 0 ? 1 : 0);
   }
+  // The same 29 bits, so that both forms have the same collisions.
+  static std::uint32_t get_small_key(std::uint64_t hash) {
+    return get_tag(hash) * kSegmentCount + get_segment_index(hash);
+  }
 
-  std::vector<Segment> segments_ = std::vector<Segment>(kSegmentCount);
+  // Moves the entries of small_index_ to segments_.
+  void create_segments();
+
+  std::vector<Segment> segments_;  // Empty while small_index_ is in use.
+  SmallIndex small_index_;
   std::size_t trim_cursor_ = 0;
   HugePageCursor huge_pages_;
 };
