@@ -5,6 +5,8 @@ namespace {
 
 // The records of this many requests, their locks and their transactions stay in a core's cache.
 constexpr std::uint32_t kMaxCachedRequestCount = 1024;
+// The same for a master's locks and their resources.
+constexpr std::uint32_t kMaxCachedLockCount = 4096;
 
 template <typename Field>
 Field read_first_field(const Frame& frame) {
@@ -44,8 +46,13 @@ bool is_routed(const Frame& frame) {
   return frame.type == AcquireMessage::kType || frame.type == RestoreMessage::kType;
 }
 
-bool has_master_handle(const Frame& frame) {
-  return frame.type == ReleaseMessage::kType || frame.type == UpdateMessage::kType;
+bool has_uncached_locks(const Master& master) {
+  return master.get_queues().get_locks().get_size() > kMaxCachedLockCount;
+}
+
+bool has_uncached_handle(const Master& master, const Frame& frame) {
+  return (frame.type == ReleaseMessage::kType || frame.type == UpdateMessage::kType) &&
+         has_uncached_locks(master);
 }
 
 // A message leads to two records, of which the first has the index of the second. Returns
@@ -58,7 +65,7 @@ std::uint64_t prefetch_first_record(const ServingRoles& serving, const LockTable
     serving.directory.prefetch_entry(name);
     return name.hash;
   }
-  if (has_master_handle(frame)) {
+  if (has_uncached_handle(serving.master, frame)) {
     const auto handle = read_first_field<MasterHandle>(frame);
     serving.master.get_queues().get_locks().prefetch_record(handle);
     return handle;
@@ -93,7 +100,7 @@ PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& t
     }
     return resource;
   }
-  if (has_master_handle(message.frame) && locks.contains(message.key)) {
+  if (has_uncached_handle(master, message.frame) && locks.contains(message.key)) {
     master.get_resources().get_records().prefetch_record(locks[message.key].resource);
   } else if (is_uncached_answer(table, message.frame) && table.get_locks().contains(message.key)) {
     table.get_requests().prefetch_record(table[message.key].request);
@@ -126,6 +133,9 @@ PoolIndex prefetch_second_record(const ServingRoles& serving, const LockTable& t
     if (const PoolIndex resource = prefetch_second_record(serving, table, sender, message)) {
       resources.push_back(resource);
     }
+  }
+  if (!has_uncached_locks(serving.master)) {
+    return batch;
   }
   for (const PoolIndex resource : resources) {
     serving.master.get_queues().prefetch_holders(serving.master.get_resources()[resource].queues);
