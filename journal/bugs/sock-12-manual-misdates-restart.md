@@ -8,7 +8,7 @@ Fix: `SocketPathMonitor` probes the path when the node starts, and watches its d
 
 The first probe was a real connection. A tester found that the earlier run then listed the new one as its client, which made a node with a fence agent exit. The probe is now a datagram socket, which cannot connect.
 
-What remains: a process that starts within about 20 ms of the node's `exec`, before the probe. An earlier run could have served it and stopped meanwhile. The manual says so.
+What remains: a process that starts within about 20 ms of the node's `exec`, before the probe. An earlier run could have served it and stopped meanwhile. That is SOCK-15.
 
 Cost: one inotify instance until the join ends.
 
