@@ -1,15 +1,27 @@
-# DL-100: one request that closes two cycles gets a second victim (open)
+# DL-100: one request that closes two cycles gets a second victim
 
 Found by a model-run test of 0.5.0, without a fault. A holder is in the graph only once its node has processed the blocking notice. A round between two notices of one request sees one cycle, and cancels its cheapest request.
 The next round sees the other cycle, and may cancel the closing request, which was on the first cycle too.
 
-Options, none of which has been built:
+**Fix:** the victim is the request that was queued last, if several holders blocked it. It lies on every cycle that it has closed, so the choice is right for any subset of the notices, whatever their delays.
+Only a lower victim cost, and the order of two conversions on one resource, precede that rule. The master marks such a request in `Queued`, and each reported wait has its time. Both fields need protocol version 9.
 
-- **Spare the survivors of a broken cycle.** That needs no message, and passes the script. But with thousands of holders it cancels them all in place of one DDL request, and with a common request only it fails again.
-- **Wait until the request is some milliseconds old.** That is a guess about the links, and fails for a paused member.
-- **A barrier from each member to each master before a cancel.** That is exact while all members answer, and costs a round and a message for each pair of members for each deadlock.
-- **Prefer the request that closed the cycle,** if it waits for holders in a shared mode. It lies on every cycle that it has closed, so this is safe with any partial view. It needs the time of each wait in the reports, and changes the documented rule of the fewest locks for such cycles.
+| Option | Verdict |
+|---|---|
+| Spare the survivors of a broken cycle | No. With thousands of holders it cancels them all in place of one DDL request. |
+| Wait until the request is some milliseconds old | No. That is a guess about the links, and fails for a paused member. |
+| A barrier from each member to each master before a cancel | Not built. It is exact only while all members answer, and costs a round for each such deadlock, to which throughput under thrashing is inversely proportional. |
+| Prefer the closing request whenever it waits for a shared mode | No. A large transaction would lose to a small one over any row with a single reader. |
+| The same, only with several blockers or a delegation | Chosen |
 
-The last is the only one that also holds through a pause.
+**Cost:** such a request now loses even if it has closed only one cycle and has the most locks. DDL that must win raises its victim cost. `Queued` grows by 1 byte, and a reported wait by 9.
 
-Test: `deadlock/late_notice_causes_second_victim.py`, expected to fail.
+**What remains** is in the manual's limits. A cycle that a silent node hides can still take a second request, if the closing request had one blocker. So can two requests that are queued within a link's delay, or within the offset of two hosts' clocks.
+The rule also does not apply to a component in which no request lies on all cycles.
+
+| Trials with two victims on one cycle | Before | After |
+|---|--:|--:|
+| 5,000 other holders | 11 of 30 | 0 of 30 |
+| The second holder's node pauses | 10 of 10 | 0 of 10 |
+
+Tests: `DeadlockEngineTest.TakesOneVictimFromCyclesWhoseNoticesArriveSeparately`, `deadlock/late_notice_causes_second_victim.py`, and the planted bug `deadlocks/closing-request-is-not-preferred`.

@@ -166,6 +166,52 @@ TEST_F(DeadlockEngineTest, ResolvesConversionGroupBeside20000Waiters) {
   EXPECT_THAT(victims_, ElementsAre(30'001, 30'002, 30'003, 30'004, 30'005, 30'006, 30'007));
 }
 
+// Transaction 1 closes a cycle with each of `session_count` holders of "@1/table". By their lock
+// counts, the preferred victim is transaction 2, then 1, then 3.
+Scenario make_table_cycles(std::uint64_t holder_count, std::uint64_t session_count) {
+  Scenario scenario{make_hold(1, "@0/catalog/2"), make_hold(1, "@0/catalog/3"),
+                    make_hold(3, "@0/seat/1"), make_hold(3, "@0/seat/2")};
+  for (std::uint64_t transaction = 2; transaction < 2 + holder_count; ++transaction) {
+    scenario.push_back(make_hold(transaction, "@1/table", Mode::CW));
+  }
+  for (std::uint64_t transaction = 2; transaction < 2 + session_count; ++transaction) {
+    scenario.push_back(make_wait(transaction, fmt::format("@0/catalog/{}", transaction)));
+  }
+  scenario.push_back(make_wait(1, "@1/table"));
+  return scenario;
+}
+
+// DL-100. The link delays the blocking notice of transaction 3 by many rounds.
+TEST_F(DeadlockEngineTest, TakesOneVictimFromCyclesWhoseNoticesArriveSeparately) {
+  acquire_holds(make_table_cycles(2, 2));
+  queue_requests(1);
+  cluster_.get_scheduler().run_for(50ms);
+  cluster_.get_network().hold_link(1, 3);
+  queue_requests();
+  cluster_.get_scheduler().run_for(60ms);
+  cluster_.get_network().release_link(1, 3);
+  expect_victim_count(1, 1s);
+  EXPECT_THAT(victims_, ElementsAre(1));
+}
+
+TEST_F(DeadlockEngineTest, PrefersFewestLocksToClosingRequestWithOneBlocker) {
+  acquire_holds(make_table_cycles(1, 1));
+  queue_requests(1);
+  queue_requests();
+  expect_victim_count(1, 1s);
+  EXPECT_THAT(victims_, ElementsAre(2));
+}
+
+TEST_F(DeadlockEngineTest, PrefersFewestLocksToEarlierRequestWithSeveralBlockers) {
+  Scenario scenario = make_table_cycles(2, 0);
+  scenario.push_back(make_wait(2, "@0/catalog/2"));
+  acquire_holds(scenario);
+  queue_requests(1);
+  queue_requests();
+  expect_victim_count(1, 1s);
+  EXPECT_THAT(victims_, ElementsAre(2));
+}
+
 // The jobs run on real threads, as in the runtime.
 class DeadlockJobThreadTest : public DeadlockEngineTest {
  protected:

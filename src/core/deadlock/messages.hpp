@@ -62,6 +62,8 @@ struct WaitEntry {
   std::uint64_t sequence = 0;
   std::uint64_t first_waiter_sequence = 0;
   bool is_leaf = false;
+  AddedField<9, WallTime> queued_time;
+  AddedField<9, bool> has_several_blockers;
 };
 
 // Member to resolver. A round with all members starts after each of these.

@@ -94,15 +94,39 @@ bool VictimSelector::select_common_request(const VertexList& component) {
   std::erase_if(candidates, [&](Vertex request) {
     return !std::ranges::binary_search(common_vertices, request);
   });
-  Cycle cycle = candidates.empty()
-                    ? Cycle()
-                    : find_victim_cycle(select_shortest_chain(component, candidates));
+  if (candidates.empty()) {
+    return false;
+  }
+  const Vertex closing_request = find_closing_request(first_cycle, candidates);
+  Cycle cycle = find_victim_cycle(
+      closing_request != kNoIndex ? closing_request : select_shortest_chain(component, candidates));
   if (cycle.empty()) {
     return false;
   }
   search_.set_removed(cycle.front(), true);
   cycles_.push_back(std::move(cycle));
   return true;
+}
+
+// Returns the latest request of `cycle` if it has several blockers and is among the `candidates`
+// with the lowest victim cost, or else kNoIndex. It may have closed further cycles, through holders
+// that have had no blocking notice yet. Only it is sure to lie on those too.
+Vertex VictimSelector::find_closing_request(const VertexList& cycle,
+                                            std::span<const Vertex> candidates) const {
+  const Vertex request = std::ranges::max(cycle, {}, [this](Vertex vertex) {
+    return graph_.is_request(vertex) ? graph_.get_lock(vertex).queued_time : WallTime::min();
+  });
+  const ReportedLock& lock = graph_.get_lock(request);
+  const ReportedLock& preferred = graph_.get_lock(candidates.front());
+  // The master's order of two conversions is exact, and the clocks of two hosts are not.
+  const bool is_ordered_by_master =
+      lock.held_mode && preferred.held_mode && lock.resource_index == preferred.resource_index;
+  return lock.has_several_blockers && !is_ordered_by_master &&
+                 std::ranges::find(candidates, request) != candidates.end() &&
+                 graph_.get_transaction(request).victim_cost ==
+                     graph_.get_transaction(candidates.front()).victim_cost
+             ? request
+             : kNoIndex;
 }
 
 // Returns the first of `candidates`, unless another leaves a much shorter chain of waits. Otherwise

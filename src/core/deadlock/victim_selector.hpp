@@ -7,7 +7,8 @@
 // A strongly connected component loses one request if one lies on all its cycles.
 // Other components are left to BulkSelector. Both prefer the lowest victim cost, then
 // the later of two converters on one resource, the fewest locks, and the latest first request.
-// Among requests on all cycles, a much shorter remaining chain of waits precedes the last two.
+// Among requests on all cycles, a much shorter remaining chain of waits precedes the last two, and
+// a closing request with several blockers precedes that.
 // select_one_victim_per_cycle() then corrects the victims of small components.
 #pragma once
 
@@ -36,6 +37,7 @@ class VictimSelector {
  private:
   VertexList rank_requests(const VertexList& cycle) const;
   bool select_common_request(const VertexList& component);
+  Vertex find_closing_request(const VertexList& cycle, std::span<const Vertex> candidates) const;
   Vertex select_shortest_chain(const VertexList& component, std::span<const Vertex> candidates);
   Cycle find_victim_cycle(Vertex victim);
   VertexList list_later_converters(const VertexList& component) const;

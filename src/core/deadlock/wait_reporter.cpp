@@ -219,6 +219,12 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
 void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
   report.entries.push_back({make_entry(report.round, wait), wait.requested_mode, wait.sequence,
                             wait.first_waiter_sequence, wait.is_leaf});
+  if (context_.outbox.get_protocol_version() >= 9) {
+    WaitEntry& entry = report.entries.back();
+    entry.queued_time = {
+        WallTime(wait.queued_time.time_since_epoch() + context_.wall_clock_offset)};
+    entry.has_several_blockers = {wait.has_several_blockers};
+  }
   send_chunk(report, false);
 }
 

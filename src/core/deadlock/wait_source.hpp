@@ -57,6 +57,9 @@ struct WaitRecord {
   // queue can wait for it. The flag is cleared only together with a rise of the edge change count.
   bool is_leaf = false;
   RangeView range;
+  // More than one holder may have blocked it when it was queued. Each is reported only after its
+  // blocking notice, so a round can see some of the cycles that the request has closed.
+  bool has_several_blockers = false;
 };
 
 // A held lock whose mode conflicts with one of its blocking notices. Every lock that blocks a

@@ -36,6 +36,8 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   lock.has_request = true;
   lock.requested_mode = entry.requested_mode;
   lock.sequence = entry.sequence;
+  lock.has_several_blockers = entry.has_several_blockers.value;
+  lock.queued_time = entry.queued_time.value;
   ++wait_count_;
   if (lock.held_mode) {
     std::uint64_t& sequence = resources_[lock.resource_index].first_waiter_sequence;

@@ -19,10 +19,12 @@ struct ReportedLock {
   std::uint32_t resource_index = 0;
   bool is_excluded = false;  // It has no part in the wait-for graph.
   std::optional<Mode> held_mode;
-  bool has_request = false;        // It is a wait, unless reduce_to_hold() has followed.
-  Mode requested_mode = Mode::NL;  // Only for a wait.
-  std::uint32_t range_index = 0;   // 0 for a plain lock.
-  std::uint64_t sequence = 0;      // Only for a wait.
+  bool has_request = false;           // It is a wait, unless reduce_to_hold() has followed.
+  Mode requested_mode = Mode::NL;     // Only for a wait.
+  bool has_several_blockers = false;  // Only for a wait.
+  std::uint32_t range_index = 0;      // 0 for a plain lock.
+  std::uint64_t sequence = 0;         // Only for a wait.
+  WallTime queued_time;               // Only for a wait.
 };
 
 struct ReportedRange {

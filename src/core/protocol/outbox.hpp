@@ -23,6 +23,7 @@ class Outbox {
   void set_local_node(NodeId node) { local_node_ = node; }
   // The cluster's active version. To send a later message or field is a failed check.
   void set_protocol_version(std::uint32_t version) { protocol_version_ = version; }
+  std::uint32_t get_protocol_version() const { return protocol_version_; }
 
   // Each node gets `number` before its next lock message.
   void set_commit_number(CommitNumber number) {

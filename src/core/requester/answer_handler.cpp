@@ -101,6 +101,7 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
   }
   request.sequence = message.sequence;
   request.first_waiter_sequence = message.first_waiter_sequence;
+  request.has_several_blockers = message.has_several_blockers.value;
   // For a new range lock, that field is the position of a conversion, and usually 0.
   request.has_final_position = message.first_waiter_sequence != 0 || !message.is_provisional;
   highest_sequence_ = std::max(highest_sequence_, message.sequence);

@@ -125,7 +125,8 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .first_waiter_sequence = request.first_waiter_sequence,
                     .queued_time = request.queued_time,
                     .is_leaf = index_.get_leaf_waits().contains(record.request),
-                    .range = table_.get_range(lock)};
+                    .range = table_.get_range(lock),
+                    .has_several_blockers = request.has_several_blockers};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,

@@ -1,4 +1,4 @@
-# case: DL-100 @race
+# case: DL-100
 """A cycle loses two requests, because a round runs between the blocking notices of one request.
 
 Two sessions hold `table` in CW, and each waits for a catalog row that the DDL transaction holds.

@@ -73,28 +73,29 @@ void EventRecorder::handle_end_of_events(NodeId node) {
 void EventRecorder::handle_send(MemberId sender, MemberId receiver, std::string_view bytes) {
   const View& view = cluster_.get_engine(get_node(sender)).get_membership().get_view();
   std::uint32_t& epoch = link_epochs_[{sender, receiver}];
-  for (; !bytes.empty(); bytes.remove_prefix(get_message_size(bytes))) {
-    if (bytes.front() == FlushMarkerMessage::kType) {
-      Decoder(bytes.substr(kMessageHeaderSize)).read(epoch);
+  while (!bytes.empty()) {
+    const Frame frame = take_frame(bytes);
+    if (frame.type == FlushMarkerMessage::kType) {
+      Decoder(frame.payload).read(epoch);
     }
     const auto record_master = [&](auto message) {
-      Decoder(bytes.substr(kMessageHeaderSize)).read(message);
+      Decoder(frame.payload).read(message);
       if (const auto found = locks_by_id_.find({receiver, message.lock});
           found != locks_by_id_.end()) {
         found->second->model->masters.insert(sender);
       }
     };
-    if (bytes.front() == QueuedMessage::kType) {
+    if (frame.type == QueuedMessage::kType) {
       record_master(QueuedMessage());
-    } else if (bytes.front() == GrantedMessage::kType) {
+    } else if (frame.type == GrantedMessage::kType) {
       record_master(GrantedMessage());
     }
     // A grant from before the sender's demotion is void.
-    if (bytes.front() != GrantedMessage::kType || epoch < view.role_epochs[get_node(sender)]) {
+    if (frame.type != GrantedMessage::kType || epoch < view.role_epochs[get_node(sender)]) {
       continue;
     }
     GrantedMessage message;
-    Decoder(bytes.substr(kMessageHeaderSize)).read(message);
+    Decoder(frame.payload).read(message);
     if (const auto found = locks_by_id_.find({receiver, message.lock});
         found != locks_by_id_.end()) {
       history_.record_sent_grant(*found->second->model, sender);
