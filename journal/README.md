@@ -21,6 +21,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Memory layout](memory-layout.md) | Record sizes superseded by the next entry |
 | [200 bytes per lock, and steps that do not grow](bytes-per-lock.md) | In force |
 | [Returning memory after a burst](memory-return.md) | In force |
+| [Huge pages for large tables](huge-pages.md) | In force |
 | [Operations that grow with their input](slicing.md) | In force |
 
 ## Features on top of plain locks
@@ -128,6 +129,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Rings between the engine and the send thread](socket-handoff.md) | In force |
 | [Requests per engine thread](engine-throughput.md) | In force |
 | [The engine's instructions per attempt](engine-instructions.md) | In force |
+| [Why try-locks were slower than in 0.3.2](try-lock-regression.md) | In force |
 | [Engine shards](engine-shards.md) | Rejected: one engine per node |
 | [Link-time optimization](link-time-optimization.md) | Reversed for the request path by [The engine's instructions per attempt](engine-instructions.md) |
 | [Transport](transport.md) | In force |

@@ -71,7 +71,7 @@ The route cache was cut from 512 KiB to 64 KiB to stay in the L2 cache. That was
 ## Not built: huge pages
 
 A pointer chase over 64 MiB took 137 ns with huge pages and 175 ns without. That is a fifth of a cost that
-the experiment above showed not to matter, and a huge-page fault can stall for compaction.
+the experiment above showed not to matter, and a huge-page fault can stall for compaction. Much larger tables [now use them](huge-pages.md).
 
 ## The records of 0.2.0
 
