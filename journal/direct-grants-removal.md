@@ -21,6 +21,24 @@ The factor of 5.9 exceeds the 2 of the hop count, since most direct grants of `h
 
 **The gain:** every grant is the master's, so no lock is retained because two nodes failed during a handoff, and none for a master's request that was only planned. No conversion, adoption, handover or recovery waits for the recall of a chain.
 
+## What `hot-row` can win back
+
+Little. Its sessions are on all nodes and are served in arrival order, so each handoff is a release to the master and a grant from it: one round trip. The master's own sessions save a hop on each side, and spend both on the witness.
+The limit below is that round trip plus the 24 µs of [a bare TCP exchange](direct-grants.md#roofline), which was measured on another host.
+
+| Added round trip, µs | Limit per handoff, µs | Measured | Largest possible gain |
+|--:|--:|--:|--:|
+| 0 | 24 | 28 to 33 | 1.2 to 1.35 |
+| 100 | 124 | 142 to 150 | 1.15 to 1.2 |
+
+None of these was built:
+
+| Option | Verdict |
+|---|---|
+| Grant the waiters of one node together | It breaks the order of the queue, or lets that node grant without the master. |
+| Move the resource to its busiest node | No node has over an eighth of the requests. |
+| Record the master's next request at the witness in advance | It saves two hops in one of eight handoffs, so at most 12%. But a failure of the master would again retain locks that nobody held. |
+
 ## Nodes of 0.5.0 in the same cluster
 
 Only a master of 0.5.0 plans a direct grant. A new node ignores `SuccessorMessage`, `DirectGrantMessage` and the flag 128 of a grant, and answers each recall at once: `DirectGrantDecliner`.
@@ -49,7 +67,7 @@ This does not repair 0.5.0: LOCK-1 remains possible while a master and the nodes
 ## Tests
 
 `tests/upgrade/check_direct_grants.py` runs real nodes of 0.5.0 and of the working tree in each role. It pauses the master during a release, so a direct grant is visible: its control, with three old nodes, gets one.
-It also crashes each role during a handoff. With `-m manual`, 18 sessions on 6 nodes of both releases queue for 4 names through 8 crashes, and check exclusion, tokens and values. Six seeds had 225,000 grants and no violation.
+It also crashes each role during a handoff. With `-m manual`, 18 sessions on 6 nodes of both releases queue for 4 names through 8 crashes, and check exclusion, tokens and values. Six seeds had 229,000 grants and no violation.
 
 That load first failed with `TRYAGAIN`. The crashes followed each other so closely that they counted as one failure of over 7.5 s, after which the refusal is the documented behavior. It now pauses between them.
 
