@@ -11,6 +11,6 @@ So a `Queued` could follow the `Suspend`, and the resource still moved. The dest
 
 **Fix.** `WitnessLink::send_to_owner`, through which grants, positions, notices and recalls pass, marks the resource as changed. The round then suspends its locks again. That costs one store to a cache line that the operation has just used.
 
-**Releases.** None: 0.5.0 reports the positions within the operation.
+**Releases.** None: 0.5.0 reports the positions within the operation, and passes the test below.
 
 **Test.** `HandoverTest.RebindDoesNotOvertakeDelayedPositionReport`, which the planted bug `handover/answer-keeps-resource-unchanged` fails.

@@ -198,6 +198,29 @@ TEST_P(WideHandoverTest, RoundTripDoesNotLimitRate) {
       cluster_.get_scheduler().run_until([&] { return count_locks() == 0; }, GetParam().timeout));
 }
 
+// A resource that stayed sealed would answer no request, and a suspended lock would never end.
+TEST_P(WideHandoverTest, CancelledDrainLeavesEveryResourceUsable) {
+  std::vector<std::pair<std::string, ClientLock*>> holders;
+  for (int index = 0; index < 200; ++index) {
+    const std::string name = make_name(kFailingNode, 4 + index % 8);
+    holders.emplace_back(name, &request_lock(index % 8, name, Mode::EX));
+  }
+  cluster_.run_for(50ms);
+  const std::uint64_t initial_count = count_locks();
+  injector_.drain_node(kFailingNode);
+  cluster_.wait_until([&] { return count_locks() < kResourceCount / 3 + 200; });
+  injector_.promote_node(kFailingNode);
+  cluster_.wait_until([this] { return get_view().retiring_nodes == 0; });
+  ASSERT_NE(count_locks(), 0);
+
+  cluster_.wait_until([&] { return count_locks() == initial_count; });
+  for (const auto& [name, holder] : holders) {
+    const ClientLock& waiter = queue_lock(15, name, Mode::EX);
+    client_.release_lock(*holder);
+    EXPECT_EQ(cluster_.wait_for_outcome(waiter), StatusCode::ok) << name;
+  }
+}
+
 // Each further drain begins an epoch, which cancels the rounds, and adds shards to the later ones.
 TEST_P(WideHandoverTest, OverlappingDrainsFinish) {
   constexpr NodeMask kDrainedNodes = 0b111'1111'1000;
