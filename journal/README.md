@@ -85,8 +85,10 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [When to demote and promote](demotion-policy.md) | In force |
 | [Restoring requested names first](restore-on-demand.md) | In force, except its temporary index |
 | [No request waits for a scan](shard-changes.md) | In force |
-| [The backlog after a failure](failover-overload.md) | In force |
+| [The backlog after a failure](failover-overload.md) | In force, except its pacing |
 | [Why the survivors stayed saturated](failover-cost.md) | In force |
+| [Where the time of a crash goes](crash-latency.md) | In force |
+| [Pacing a rebuild by load](rebuild-pacing.md) | In force |
 | [A window for releases](release-window.md) | In force |
 | [A second fault during a recovery](second-fault.md) | In force |
 | [Indirect waits in a long recovery](indirect-waits.md) | In force |
