@@ -6,7 +6,7 @@ This is the second case of [OPS-110](ops-110-wrong-host-fenced.md), found by a m
 
 **Fix.** The node's history in the record keeps its host, a digest of the options that select a host, and the same for its last eight hosts.
 **Invariant:** no agent runs with options that selected an earlier host of the node, unless the operator has confirmed them for the present one. One check covers the node's own unfencing, so that the error shows at the
-start and not at the first failure, and each member's fence, since the files are per host. The confirmation is the comment `# host=HOST`, which agents ignore and which is void after the next move.
+start and not at the first failure, and each member's fence, since the files are per host. The confirmation is the comment `# host=HOST`, which agents ignore and which counts only for that address.
 
 | Rejected option | Reason |
 |---|---|
@@ -27,6 +27,6 @@ start and not at the first failure, and each member's fence, since the files are
 
 A model-run tester broke the first version twice. It kept one earlier digest, so after a second move a member rebooted the first host. And a node that had ever moved needed its options file for each rejoin, and not only for the first join on a host.
 
-**Not detected.** A move before `upgrade finalize`, a new host under the old address, and selecting options that were edited after the old host's last join. In each, the record has nothing that tells the two hosts' options apart.
+**Not detected.** A move before `upgrade finalize` or together with the loss of the record, a new host under the old address, and selecting options that were edited after the old host's last join. In each, the record has nothing that tells the two hosts' options apart.
 
 **Tests.** `operations/replaced_host_is_not_fenced.py --unchanged-options --skip-step`, the last two of `test_fence_agents.py`, `TargetOptionsTest`, four cases of `HostFenceTest`, and the other cases of `pytest --bug OPS-120`.

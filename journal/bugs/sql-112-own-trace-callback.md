@@ -14,6 +14,7 @@ the cursor's next step from a new statement. So those steps read the lease's clo
 
 **Side effects.** A program's own handler replaces the extension's, and the callback then suffices. With a handler in place, the one that disables a connection also ran in the step that had met the failure,
 and turned each `SQLITE_ABORT` into `SQLITE_INTERRUPT`. That step is now exempt, by a reset of its statement's `RUN` and `VM_STEP` counters, and `check-sqlite read-faults` counts the same codes as before.
+A statement that a user function runs inside another one is not checked, as before: it shares the snapshot of the outer statement, whose start was.
 
 **Cost.** CPU time in ms for 50,000 cached rows from Python: the ranges of three alternating runs on a shared host, with the fix built at -O1 and the baseline as a release.
 
