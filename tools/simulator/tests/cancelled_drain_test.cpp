@@ -6,25 +6,27 @@ namespace {
 
 constexpr int kBallastCount = 400;
 
-class CancelledDrainTest : public TakeoverTest {
+// The parameter is the protocol version.
+class CancelledDrainTest : public TakeoverTest, public testing::WithParamInterface<std::uint32_t> {
  protected:
-  // Handovers and restorations then move about one lock per round trip, since rounds do not overlap
-  // before version 9.
+  // Each round of a handover or a restoration then moves about one lock.
   static ClusterOptions make_slow_options() {
     ClusterOptions options = make_options();
     options.engine.slice_size = 1;
-    options.engine.membership.initial_protocol_version = 8;
+    options.engine.membership.initial_protocol_version = GetParam();
     options.engine.policy.placement = Placement::adaptive;
     options.network = {1ms, 1ms, 0};
     return options;
   }
   CancelledDrainTest() : TakeoverTest(make_slow_options()) { cluster_.run_for(10ms); }
 
-  void add_ballast(NodeId owner, NodeId master, NodeId witness) {
-    for (int index = 0; index < kBallastCount; ++index) {
+  // The rounds of a handover that are in flight at once.
+  static int get_round_count() { return GetParam() >= 9 ? 16 : 1; }
+  void add_ballast(NodeId owner, NodeId master, NodeId witness, int scale = get_round_count()) {
+    for (int index = 0; index < kBallastCount * scale; ++index) {
       request_unchecked_lock(owner, make_name(master, witness), Mode::NL);
     }
-    cluster_.run_for(100ms);
+    cluster_.run_for(100ms * scale);
   }
   // Returns an EX lock of `node`, to which adaptive placement has assigned `name`.
   ClientLock& assign_name(NodeId node, std::string_view name) {
@@ -48,7 +50,7 @@ class CancelledDrainTest : public TakeoverTest {
 };
 
 // LOCK-8.
-TEST_F(CancelledDrainTest, WitnessKnowsAssignedNameOfRegainedShard) {
+TEST_P(CancelledDrainTest, WitnessKnowsAssignedNameOfRegainedShard) {
   add_ballast(1, kFailingNode, 0);
   const std::string name = make_name(2, kFailingNode);
   const ClientLock& holder = assign_name(kFailingNode, name);
@@ -66,9 +68,11 @@ TEST_F(CancelledDrainTest, WitnessKnowsAssignedNameOfRegainedShard) {
 }
 
 // LOCK-9.
-TEST_F(CancelledDrainTest, WitnessTrustsNoRegainedShardWithLostLock) {
-  add_ballast(kFailingNode, 2, 1);
-  add_ballast(1, kFailingNode, 0);
+TEST_P(CancelledDrainTest, WitnessTrustsNoRegainedShardWithLostLock) {
+  // With more, the restoration would outlast the timeout of a request.
+  const int scale = std::min(get_round_count(), 4);
+  add_ballast(kFailingNode, 2, 1, scale);
+  add_ballast(1, kFailingNode, 0, scale);
   ClientLock& dominant_lock = assign_name(2, name_);
   client_.request_conversion(dominant_lock, Mode::NL);
   const ClientLock& holder = acquire_lock(kFailingNode, name_, Mode::EX);
@@ -88,10 +92,10 @@ TEST_F(CancelledDrainTest, WitnessTrustsNoRegainedShardWithLostLock) {
 }
 
 // LOCK-10.
-TEST_F(CancelledDrainTest, WitnessKeepsRecordWhileRegistrationsRestart) {
+TEST_P(CancelledDrainTest, WitnessKeepsRecordWhileRegistrationsRestart) {
   add_ballast(0, 2, 1);
   add_ballast(0, 2, 1);
-  for (int index = 0; index < 20; ++index) {
+  for (int index = 0; index < 20 * get_round_count(); ++index) {
     request_unchecked_lock(0, make_name(), Mode::NL);
   }
   ClientLock& slow_lock = acquire_lock(1, name_, Mode::NL);
@@ -117,6 +121,8 @@ TEST_F(CancelledDrainTest, WitnessKeepsRecordWhileRegistrationsRestart) {
   cluster_.run_for(1s);
   EXPECT_TRUE(waiter.is_pending());
 }
+
+INSTANTIATE_TEST_SUITE_P(EachVersion, CancelledDrainTest, testing::Values(8, 9));
 
 }  // namespace
 }  // namespace interlock::simulator
