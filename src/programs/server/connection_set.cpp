@@ -8,14 +8,13 @@
 #include "base/text.hpp"
 #include "posix/descriptor_limit.hpp"
 #include "posix/descriptor_passing.hpp"
-#include "posix/scheduling.hpp"
 #include "runtime/server_hooks.hpp"
 #include "runtime/socket_listener.hpp"
 
 namespace interlock::server {
 namespace {
 
-constexpr std::size_t kMaxIoThreadCount = 8;
+constexpr unsigned kMaxIoThreadCount = 8;
 // A hand-over to the engine's thread blocks this one. So there is none in a larger round, or while
 // several pipelines share each crossing. See journal/socket-hand-overs.md.
 constexpr std::size_t kMaxHandOverRoundSize = 8;
@@ -33,7 +32,7 @@ bool is_reserved(const posix::FileDescriptor& socket) {
 ConnectionSet::ConnectionSet(ServerState& server, int epoll)
     : server_(server),
       epoll_(epoll),
-      io_threads_(std::min(posix::get_allowed_cpu_count() - 1, kMaxIoThreadCount)) {
+      io_threads_(std::min(std::thread::hardware_concurrency() - 1, kMaxIoThreadCount)) {
   server.connections = this;
 }
 

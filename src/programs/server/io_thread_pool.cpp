@@ -1,12 +1,9 @@
 #include "server/io_thread_pool.hpp"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <system_error>
-
-#include "posix/scheduling.hpp"
 
 namespace interlock::server {
 
@@ -73,11 +70,6 @@ void IoThreadPool::start_thread() try {
 
 void IoThreadPool::run_thread() {
   ::pthread_setname_np(::pthread_self(), "interlock-sock");
-  // Otherwise each client that it wakes preempts it, and the backlog waits. It never spins, and has
-  // work only while the owner, which is not real-time, gets the CPU to submit it.
-  if (posix::has_default_policy(::gettid())) {
-    posix::set_realtime_policy(::gettid(), true);
-  }
   std::unique_lock lock(mutex_);
   while (true) {
     has_work_.wait(lock, [this] { return is_thread_requested_ || is_stopping_; });

@@ -28,8 +28,8 @@ class IoJob {
 // Divides socket calls among threads. A call that wakes a client costs several times as much as its
 // command, and the client often preempts the caller; see journal/socket-threads.md.
 //
-// Threads start when a backlog first needs them, and sleep while there is none. They have real-time
-// priority if that is permitted. The methods belong to one thread, the owner.
+// Threads start when a backlog first needs them, and sleep while there is none. The methods belong
+// to one thread, the owner.
 class IoThreadPool {
  public:
   // Waking a thread costs as much as one job, and takes as long as a few.

@@ -1,13 +1,9 @@
 #include "server/io_thread_pool.hpp"
 
 #include <gtest/gtest.h>
-#include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <functional>
-
-#include "posix/scheduling.hpp"
 
 namespace interlock::server {
 namespace {
@@ -37,26 +33,6 @@ TEST(IoThreadPoolTest, SmallBacklogStartsNoThread) {
     EXPECT_EQ(job.run_count, 1);
   }
   EXPECT_EQ(pool.get_thread_count(), 0);
-}
-
-TEST(IoThreadPoolTest, ThreadIsRealTimeIfPermitted) {
-  IoThreadPool pool(1);
-  std::atomic<int> policy = -1;
-  while (policy == -1) {
-    std::array<CountingJob, 4 * IoThreadPool::kMinJobsPerThread> jobs;
-    for (CountingJob& job : jobs) {
-      job.delegated_action = [&] { policy = ::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK; };
-      pool.submit_job(job);
-    }
-    pool.dispatch_jobs(false);
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    for (CountingJob& job : jobs) {
-      pool.finish_job(job);
-    }
-  }
-  const bool is_permitted =
-      posix::has_default_policy(::gettid()) && posix::may_use_realtime_policy();
-  EXPECT_EQ(policy, is_permitted ? SCHED_RR : ::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK);
 }
 
 // Each thread blocks in its first job, and the backlog grows until all have started.
