@@ -156,6 +156,8 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [An attached process whose node has another clock, dies or hangs](attached-node-failures.md) | In force |
 | [The node socket](node-socket.md) | In force |
 | [Thousands of unpipelined clients](socket-threads.md) | In force |
+| [The socket's limit with thousands of client processes](socket-limit.md) | In force |
+| [Scans of thousands of attached sessions](session-scans.md) | In force |
 | [Pipelines and the engine's thread](socket-hand-overs.md) | In force |
 | [Guarded writes, and work on millions of locks](guarded-writes.md) | In force |
 | [The Python client under interruption](python-client.md) | In force; [lock owners](lock-owners.md) replace its grouping of locks |

@@ -10,7 +10,7 @@ It holds for any timing, because no step compares a delay, a command or a count:
 
 1. `ClientSession::close` records the loss before it releases a lock. It records a hang-up as soon as `epoll` reports it, which precedes later input of the process. Every other connection of the process, older or newer, is then refused, unless it already has a lock or a running block.
 2. Nothing clears a loss. `SESSION.BEGIN` changes only its own connection, and only until that transaction ends, so a pool passes no acknowledgement on.
-3. A process that an earlier run has served started before this run took over the socket. That needs no file, so it also covers a crash, an empty disk and the restart from 0.5.0.
+3. A process that an earlier run has served started before this run took over the socket, or before this run's start if [no other has used the path since](bugs/sock-12-manual-misdates-restart.md). That needs no file, so it also covers a crash, an empty disk and the restart from 0.5.0.
 4. A process whose start time the node cannot read counts as older than everything. All processes outside its PID namespace are such.
 
 It assumes that the successor is in the same process, that one connection carries one transaction at a time, and that a library closes a connection before it replaces it. A proxy that forks per connection breaks the first,

@@ -82,7 +82,7 @@ protects the protocol from signal handlers, and the engine's thread, both in eac
 
 ## Twenty thousand processes on one host
 
-`scripts/benchmark sessions/peak/socket/hashed` has 245 times the p99 of `queue`. Nothing that was tried improved it, so nothing changed.
+`scripts/benchmark sessions/peak/socket/hashed` has 245 times the p99 of `queue`. Nothing that was tried here improved it. [Two later changes](socket-limit.md) did.
 
 Eight nodes on 32 vCPUs have 107 µs of CPU per request at peak, and use 97 to 101. A transaction has 6 requests and a release, so 7 round
 trips, where an attached process has about 4. Each is five socket calls. A client sleeps 1.6 times per command; the commands and the
