@@ -72,6 +72,28 @@ TEST_F(RetainedAdoptionTest, HigherModeWaitsForRecallOfIdleDelegation) {
   EXPECT_EQ(cluster_.get_engine(2).get_statistics().delegation_count, 0U);
 }
 
+// LOCK-21. The held link delays both the answer to the recall and node 2's registrations.
+TEST_F(RetainedAdoptionTest, MasterSleepsWhileAdoptionAwaitsRegistrations) {
+  const ClientTransaction& prepared = prepare_transaction(3, Mode::CW);
+  crash_node();
+  obtain_delegation(2, kName, Mode::CW);
+  cluster_.get_network().hold_link(2, 1);
+  const std::uint32_t epoch = get_view().epoch;
+  injector_.start_node(3);
+  cluster_.wait_until([&] { return get_view().epoch != epoch; });
+  cluster_.run_for(5ms);
+  step_link(2, 1, [this] {
+    return cluster_.get_engine(1).get_rebuild_progress().phase == RebuildPhase::registering;
+  });
+  cluster_.run_for(5ms);
+  const ClientLock& lock =
+      *client_.request_lock(0, client_.begin_transaction(0, &prepared), kName, Mode::EX, {}, true);
+  cluster_.run_for(400ms);  // The simulator fails a node whose deadline stays in the past.
+  EXPECT_TRUE(lock.is_pending());
+  cluster_.get_network().release_link(2, 1);
+  EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+}
+
 TEST_F(RetainedAdoptionTest, PlainLockMatchesBeforePersistentOne) {
   acquire_lock(3, kName, Mode::CW);
   const TransactionId prepared = prepare_transaction(2, Mode::CW).started.id;
