@@ -217,4 +217,5 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Measurements of version 0.2.0](measurements-0.2.0.md) | Record |
 | [Measurements of version 0.3.2](measurements-0.3.2.md) | Record |
 | [Measurements of version 0.5.0](measurements-0.5.0.md) | Record |
+| [Measurements of 0.6.0](measurements-0.6.0.md) | Record |
 | [Measurements of single features](measurements-features.md) | Record |
