@@ -38,3 +38,20 @@ that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), an
 | `ticketing`, p99 lock time in µs | 537, 489, 487 | 532, 446, 463 |
 | `hot-row`, thousand requests/s | 54.2, 50.6, 52.9 | 50.9, 50.0, 50.8 |
 | `rows`, million requests/s | 2.61, 2.67, 2.61 | 2.63, 2.75, 2.74 |
+
+## After the speed work
+
+Two more models tested the changes after 03995886.
+
+- **The fixes.** Four finds: two in the first fix of OPS-120, one of which was a double grant after a second move, and two in that of SOCK-12. Three are fixed, and the fourth is SOCK-15.
+- **The speed changes.** Reading found no defect. 1 of 20,000 fresh simulator seeds showed [LOCK-21](bugs/lock-21-master-spins-before-registrations.md), and 15,000 more passed after its fix.
+
+Leads that remain:
+
+- **Seed 2000610182 fails at ff357aa1,** 1 of that tester's 48,000. Two requests of one transaction adopt one orphan. The second gets `conflict` while the keeper logs the adoption of the first, which the application does not have yet.
+  The check calls that a missed orphan. It is probably an error of the check, but if the first is then cancelled, the orphan was reported as absent. That was not tried.
+- A lost membership record has no fence targets, so a host's move at that time is not detected. A `# host=` comment is valid again if the node returns to that address with other hardware.
+- SQLite's check skips a statement that is nested in a user function, and misses a user function that replaces the trace callback.
+- `restore` on Ceph does not skip the epoch of a command's settings slot, as `reset-voters` does. DISK-136 was not run on `san`.
+- While the lock log fills to its limit, single prepares took 0.8 to 2.4 s, and one was refused with the cause `recovery` although no node had failed.
+- The scripts of a cancelled drain, and `SlowLeaveTest`, run only at protocol version 8, where a handover lasts long enough. `CancelledDrainTest` runs at both.
