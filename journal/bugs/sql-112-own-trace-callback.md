@@ -31,3 +31,5 @@ and a read runs no hook or authorizer. The allocator, the mutexes and the page c
 The answers are those of the cursor's snapshot. Stock SQLite 3.40 in WAL mode gives the same three answers as the script's.
 
 **Tests.** `sqlite/open_cursor_reads_stale_first_page.py --trace`, and `test_first_page_is_refused_beside_own_callback`.
+
+The trace callback's profile event also makes SQLite read the default VFS's clock twice per statement. The script of SQL-48 expected exactly one read, and now expects that every read passes that VFS.

@@ -1,7 +1,8 @@
 # case: SQL-48
 """A method of the default VFS is called with another VFS, which crashes a shim that reads pAppData.
 
-The shim's clock records its first argument. With --control, the database is a local file.
+The shim's clock records its first argument. SQLite also reads that clock to time a traced
+statement, so the number of calls varies. With --control, the database is a local file.
 """
 
 import ctypes
@@ -35,8 +36,8 @@ def reproduce_fault() -> tuple[bool, str]:
 
     with open_backends(node_count=1) as (stock, shared):
         connection = (stock if "--control" in sys.argv else shared).open_connection(0)
-        actual = (query_value(connection, "SELECT CURRENT_DATE"), vfs_addresses)
-    expected = ("1970-01-01", [ctypes.addressof(shim)])
+        actual = (query_value(connection, "SELECT CURRENT_DATE"), set(vfs_addresses))
+    expected = ("1970-01-01", {ctypes.addressof(shim)})
     return actual != expected, f"date and VFS addresses: expected {expected}, actual {actual}"
 
 
