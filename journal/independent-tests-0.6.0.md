@@ -43,7 +43,7 @@ that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), an
 
 Two more models tested the changes after 03995886.
 
-- **The fixes.** Four finds: two in the first fix of OPS-120, one of which was a double grant after a second move, and two in that of SOCK-12. Three are fixed, and the fourth is SOCK-15.
+- **The fixes.** Five finds. One is [DL-107](bugs/dl-107-victim-costs-cause-second-victim.md). Two were in the first fix of OPS-120, one of which was a double grant after a second move, and two in that of SOCK-12. Three of those are fixed, and the fourth is SOCK-15.
 - **The speed changes.** Reading found no defect. 1 of 20,000 fresh simulator seeds showed [LOCK-21](bugs/lock-21-master-spins-before-registrations.md), and 15,000 more passed after its fix.
 
 Leads that remain:
