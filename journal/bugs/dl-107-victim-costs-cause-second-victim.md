@@ -9,4 +9,4 @@ In 18 of 30 trials, the first session and then DDL were cancelled. With equal co
 
 **Left to try.** Once a cycle has lost another request than its closing one, spare the closing request in the cycles that it closed at the same time. Or wait for its blocking notices whenever the cost overrules the preference.
 
-**Test.** `tests/regression/deadlock/victim_costs_cause_second_victim.py`, which is expected to fail.
+**Test.** `tests/regression/deadlock/late_notice_causes_second_victim.py --costs`, which is expected to fail.

@@ -1,4 +1,5 @@
 # case: DL-100
+# case: DL-107 --costs @race @exclusive
 """A cycle loses two requests, because a round runs between the blocking notices of one request.
 
 Two sessions hold `table` in CW, and each waits for a catalog row that the DDL transaction holds.
@@ -10,6 +11,7 @@ By default no fault is injected: 5,000 other CW locks on `table` belong to the s
 node, and are older than that session's lock.
 --pause: there are no other holders, and that node pauses for 0.1 s.
 --no-holders: there are no other holders, and no pause. The race is then less frequent.
+--costs: the victim costs are 0 for the first session, 1 for DDL and 2 for the second session.
 --control: the second session does not wait, so the request closes only one cycle.
 """
 
@@ -51,6 +53,9 @@ def run_trial(cluster, index):
     table = find_table_name(ddl, index)
     holders = cluster.connect(SECOND_NODE)
     acquire_locks(holders, [table] * HOLDER_COUNT, "CW")
+    if "--costs" in sys.argv:
+        for client, victim_cost in ((ddl, 1), (second, 2)):
+            assert client.execute("TXN.COST", victim_cost) == "OK"
     # By the number of locks, the preferred victim is `first`, then `ddl`, then `second`.
     acquire_locks(ddl, [f"catalog/{index}/{row}" for row in range(4)], "EX")
     acquire_locks(second, [f"seat/{index}/{row}" for row in range(8)], "EX")
