@@ -13,3 +13,18 @@ After 2 s the handler therefore calls `rados_shutdown` under the blocked calls, 
 **Cost.** `exit` takes up to 2 s longer. Exit handlers that were registered before `Node::open` find the node fenced. A reply that ends a stall during `rados_shutdown` itself can still race with it.
 
 **Test.** `tests/regression/ceph/rbd_exit_with_open_node.py`, and `rbd_exit_during_stall.py`.
+
+## The client's thread outlived the exit handler
+
+**Found by** CI: `rbd_exit_with_open_node.py` had one SIGSEGV in 32 exits, with no stall. It repeated in 3 of 1,950 exits on a busy host.
+
+**Wrong guesses.** Static objects that Ceph creates after the last registration of the handler: a trace of `__cxa_atexit` shows none. Closing the image with writes in flight: no core shows it.
+
+**Cause.** All three cores have `OPENSSL_cleanup` in the exiting thread, and OpenSSL's destructor of thread-specific data in the client's thread. That thread left the list of clients as its last statement, which precedes those destructors.
+A program that closed its node and then returned from `main` had the same race, and so had `interlock node`.
+
+**Fix.** A second thread joins the client's thread, and only then removes the client. `std::notify_all_at_thread_exit` would not do, since it is itself such a destructor, in no defined order with OpenSSL's.
+
+**Cost.** One idle thread for each Ceph client.
+
+**Test.** `rbd_thread_outlives_exit_handler.py` adds a slow destructor to that thread. It fails each time without the fix.

@@ -144,39 +144,13 @@ class ControlThread {
   IoQueue& get_queue() { return queue_; }
   std::future<void> get_opening() { return opening_.get_future(); }
 
+  // Returns once the thread has ended. That includes the destructors of its thread-specific data,
+  // which use OpenSSL's global state and so must not run while exit() frees it.
   void run_thread(const ClusterConfig& config) try {
-    ClientList::register_exit_handler();
-    CephConnection connection(config.disk);
-    const auto forget_connection = [this](CephConnection* /*connection*/) {
-      set_connection(nullptr);
-    };
-    const std::unique_ptr<CephConnection, decltype(forget_connection)> guard(&connection,
-                                                                             forget_connection);
-    set_connection(&connection);
-    connection.verify_pool();
-    const RbdImage image(connection, config.disk.rbd_image);
-    image.verify_settings(config);
-    image.verify_watcher(connection.get_address());
-    const WriterRegistry registry(connection, image.get_id());
-    std::optional<SnapshotParticipant> participant;
-    try_register_ = [&](MemberId member) {
-      if (!is_image_current(image, RbdImage(connection, config.disk.rbd_image)) ||
-          !registry.try_register_writer(member)) {
-        return false;
-      }
-      connection.write_object(get_image_id_object_name(config.disk), image.get_id());
-      participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
-                          member);
-      ClientList::register_exit_handler();
-      return true;
-    };
-    queue_.attach_image(image.get_handle());
-    ClientList::register_exit_handler();
-    opening_.set_value();
-    while (const Task task = take_task()) {
-      task(registry);
-    }
-    queue_.detach_image();
+    std::packaged_task<void()> task([&] { run_client(config); });
+    std::future<void> result = task.get_future();
+    posix::start_thread_without_signals(std::move(task)).join();
+    result.get();
   } catch (const std::exception&) {
     opening_.set_exception(std::current_exception());
   }
@@ -232,6 +206,41 @@ class ControlThread {
   }
 
  private:
+  void run_client(const ClusterConfig& config) {
+    ClientList::register_exit_handler();
+    CephConnection connection(config.disk);
+    const auto forget_connection = [this](CephConnection* /*connection*/) {
+      set_connection(nullptr);
+    };
+    const std::unique_ptr<CephConnection, decltype(forget_connection)> guard(&connection,
+                                                                             forget_connection);
+    set_connection(&connection);
+    connection.verify_pool();
+    const RbdImage image(connection, config.disk.rbd_image);
+    image.verify_settings(config);
+    image.verify_watcher(connection.get_address());
+    const WriterRegistry registry(connection, image.get_id());
+    std::optional<SnapshotParticipant> participant;
+    try_register_ = [&](MemberId member) {
+      if (!is_image_current(image, RbdImage(connection, config.disk.rbd_image)) ||
+          !registry.try_register_writer(member)) {
+        return false;
+      }
+      connection.write_object(get_image_id_object_name(config.disk), image.get_id());
+      participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
+                          member);
+      ClientList::register_exit_handler();
+      return true;
+    };
+    queue_.attach_image(image.get_handle());
+    ClientList::register_exit_handler();
+    opening_.set_value();
+    while (const Task task = take_task()) {
+      task(registry);
+    }
+    queue_.detach_image();
+  }
+
   void set_connection(CephConnection* connection) {
     const std::lock_guard lock(connection_mutex_);
     connection_ = connection;
