@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from harness import BINARY, Cluster, find_free_ports, run_reproduction, wait_until
+from harness import BINARY, Cluster, find_free_ports, run_reproduction, wait_for_socket, wait_until
 from operator_fixture import edit_configs, enter_mount_namespace, run_command
 
 FAILED_START_COUNT = 0 if "--control" in sys.argv else 70
@@ -56,10 +56,10 @@ def lock_on_both_copies():
             cluster.start_disk()
             cluster.start_node(0)
             cluster.confirm_image()
-            assert wait_until((directory / "node-0.sock").exists, 10)
+            assert wait_for_socket(directory / "node-0.sock", 10)
             cluster.pause_node(0)
             cluster.start_node(1)
-            if not wait_until((directory / "node-1.sock").exists, 6):
+            if not wait_for_socket(directory / "node-1.sock", 6):
                 assert wait_until(lambda: "copied or moved" in cluster.read_log("node-1"), 20)
                 return False, "node 1 waits: " + cluster.read_log("node-1").splitlines()[-1]
             cluster.resume_node(0)

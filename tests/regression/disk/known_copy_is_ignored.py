@@ -17,7 +17,7 @@ import signal
 import sys
 
 from disk_fixture import IS_CONTROL, start_disk, stop_disk
-from harness import BINARY, Cluster, find_free_ports, run_reproduction, wait_until
+from harness import BINARY, Cluster, find_free_ports, run_reproduction, wait_for_socket, wait_until
 
 
 def edit_file(path, old_text, new_text):
@@ -56,7 +56,7 @@ def lock_on_both_copies():
             assert start_on_copy("evict", 1, "--keep-out").wait() == 0
             shutil.copy(config_path, cluster.get_config_path(0))
             cluster.start_node(0)
-            assert wait_until((cluster.directory / "node-0.sock").exists, 20)
+            assert wait_for_socket(cluster.directory / "node-0.sock", 20)
             cluster.start_node(1)
             assert cluster.nodes[1].wait(20) == 1 and "another copy" in cluster.read_log("node-1")
             if not IS_CONTROL:
@@ -68,7 +68,7 @@ def lock_on_both_copies():
             stop_disk(cluster)
             assert start_on_copy("evict", 0, "--keep-out").wait() == 0
         cluster.start_node(1)
-        if not wait_until((cluster.directory / "node-1.sock").exists, 6):
+        if not wait_for_socket(cluster.directory / "node-1.sock", 6):
             return False, cluster.read_log("node-1").splitlines()[-1]
         reply = cluster.connect(1).execute("LOCK", "seat", "EX", "TIMEOUT", 5000)
         if sys.argv[1] == "moved":

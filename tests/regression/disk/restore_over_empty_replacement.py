@@ -10,7 +10,7 @@ does not run, although its database process still runs with EX.
 import signal
 import time
 
-from harness import run_reproduction, wait_until
+from harness import run_reproduction, wait_for_socket, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster, exchange_line
 
 
@@ -48,7 +48,7 @@ def restore_after_empty_start():
         cluster.start_disk()
         for node_id in range(3):
             cluster.start_node(node_id)
-        assert wait_until((directory / "node-0.sock").exists, 20), cluster.read_log("node-0")
+        assert wait_for_socket(directory / "node-0.sock", 20), cluster.read_log("node-0")
         reply = exchange_line(cluster.start_client(0), "LOCK seat EX TIMEOUT 8000")
         assert reply.isdigit(), reply
         time.sleep(2)

@@ -17,7 +17,7 @@ import signal
 import sys
 import time
 
-from harness import BINARY, find_free_ports, run_reproduction, wait_until
+from harness import BINARY, find_free_ports, run_reproduction, wait_for_socket, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster, edit_configs, exchange_line
 
 IS_IN_PLACE = "--in-place" in sys.argv
@@ -80,7 +80,7 @@ def recover_on_standby():
         for node_id in range(4):
             cluster.nodes[node_id].wait()
             cluster.start_node(node_id)
-        assert wait_until((directory / "node-0.sock").exists, 20), cluster.read_log("node-0")
+        assert wait_for_socket(directory / "node-0.sock", 20), cluster.read_log("node-0")
         reply = exchange_line(cluster.start_client(0), "LOCK seat EX TIMEOUT 8000")
         assert reply.isdigit(), reply
         time.sleep(2)

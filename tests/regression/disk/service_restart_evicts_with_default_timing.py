@@ -11,7 +11,7 @@ import signal
 import sys
 import time
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import Cluster, run_reproduction, wait_for_socket
 
 
 def restart_service():
@@ -21,7 +21,7 @@ def restart_service():
         config_file.write_text(config_file.read_text().replace(node_table, ""))
         cluster.stop_node(1, signal.SIGTERM)
         cluster.start_node(1)
-        assert wait_until((cluster.directory / "node-1.sock").exists, 10)
+        assert wait_for_socket(cluster.directory / "node-1.sock", 10)
         if "--control" in sys.argv:
             cluster.stop_node(2)
         cluster.disk_proxy.round_trip_s = 1000

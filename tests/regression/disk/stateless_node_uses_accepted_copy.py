@@ -10,7 +10,7 @@ import shutil
 import signal
 import sys
 
-from harness import BINARY, Client, Cluster, find_free_ports, run_reproduction, wait_until
+from harness import BINARY, Client, Cluster, find_free_ports, run_reproduction, wait_for_socket
 
 
 def lock_on_both_copies():
@@ -37,10 +37,10 @@ def lock_on_both_copies():
         cluster.start_disk()
         cluster.start_node(0)
         cluster.confirm_image()
-        assert wait_until((cluster.directory / "node-0.sock").exists, 10)
+        assert wait_for_socket(cluster.directory / "node-0.sock", 10)
         cluster.pause_node(0)
         start_on_copy("node", "--id", 1)
-        if not wait_until((copy_directory / "node-1.sock").exists, 6):
+        if not wait_for_socket(copy_directory / "node-1.sock", 6):
             return False, "node 1 waits"
         cluster.resume_node(0)
         clients = [cluster.connect(0), Client(copy_directory / "node-1.sock")]

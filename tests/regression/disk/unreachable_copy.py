@@ -31,7 +31,7 @@ import subprocess
 import sys
 import time
 
-from harness import BINARY, Client, Cluster, run_reproduction, wait_until
+from harness import BINARY, Client, Cluster, run_reproduction, wait_for_socket, wait_until
 
 CASE = sys.argv[1]
 # Not a loopback address, since a node can inspect the others that have one.
@@ -57,6 +57,7 @@ class Site:
         holder = cluster.start_process(name, "unshare", "--net", "--mount", "--uts", "sh", "-c",
                                        script, self.device_file, stdout=subprocess.PIPE)
         assert holder.stdout.readline(), cluster.read_log(name)
+        self.holder_id = holder.pid
         self.prefix = ["nsenter", "--net", "--mount", "--uts", "--target", str(holder.pid)]
         self.nodes = {}
 
@@ -88,7 +89,7 @@ class Site:
         self.nodes[node_id].wait()
 
     def wait_for_node(self, node_id, timeout_s):
-        return wait_until((self.directory / f"node-{node_id}.sock").exists, timeout_s)
+        return wait_for_socket(self.directory / f"node-{node_id}.sock", timeout_s, self.holder_id)
 
     def connect(self, node_id):
         return Client(self.directory / f"node-{node_id}.sock")

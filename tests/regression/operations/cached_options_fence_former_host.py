@@ -12,7 +12,7 @@ Expected: the lock is granted only after a reset of db3.
 import sys
 
 from agent_fixture import has_members, start_agent_cluster, start_holder, write_agent_options
-from harness import Client, run_reproduction, wait_until
+from harness import Client, run_reproduction, wait_for_socket, wait_until
 
 
 def fence_replaced_host():
@@ -22,7 +22,7 @@ def fence_replaced_host():
         write_agent_options(cluster, bmc, 2, "db3")
         cluster.spawn_node(2)
         assert wait_until(lambda: has_members(cluster, "0,1,2"), 30)
-        assert wait_until(cluster.get_socket_file(2).exists, 10)
+        assert wait_for_socket(cluster.get_socket_file(2), 10)
         holder = start_holder(cluster, 2)
         assert not bmc.resets, bmc.resets
         if "--control" not in sys.argv:

@@ -14,7 +14,7 @@ import subprocess
 import sys
 
 from agent_fixture import start_holder
-from harness import compile_program, run_reproduction, wait_until
+from harness import compile_program, run_reproduction, wait_for_socket, wait_until
 from support.cluster import Cluster, run_interlock
 from support.fault_cluster import FAULT_TIMING
 
@@ -48,7 +48,7 @@ def crash_node():
                                     stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
         stack.callback(embedded.kill)
         assert embedded.stdout.readline() == "ready\n"
-        assert wait_until(cluster.get_socket_file(1).exists, 20)
+        assert wait_for_socket(cluster.get_socket_file(1), 20)
         start_holder(cluster, 1)
         cluster.stop_node(1, signal.SIGKILL)
         is_fenced = wait_until(lambda: (cluster.directory / "1.power").read_text() == "off", 15)

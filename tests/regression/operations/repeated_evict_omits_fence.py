@@ -18,7 +18,7 @@ import threading
 import time
 
 import harness
-from harness import BINARY, Cluster, run_reproduction, wait_until
+from harness import BINARY, Cluster, run_reproduction, wait_for_socket, wait_until
 
 
 class PausableProxy(harness.DelayProxy):
@@ -91,7 +91,7 @@ def reproduce():
         print(f"reply to the write: {writer.read_reply()}")
         time.sleep(1)
         cluster.start_node(1)
-        assert wait_until((cluster.directory / "node-1.sock").exists, 15), cluster.read_log(
+        assert wait_for_socket(cluster.directory / "node-1.sock", 15), cluster.read_log(
             "node-1"
         )
         time.sleep(0.5)

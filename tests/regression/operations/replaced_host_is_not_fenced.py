@@ -21,7 +21,7 @@ import sys
 import time
 
 from agent_fixture import has_members, start_agent_cluster, start_holder, write_agent_options
-from harness import Client, find_free_ports, run_reproduction, wait_until
+from harness import Client, find_free_ports, run_reproduction, wait_for_socket, wait_until
 from support.cluster import REPOSITORY, run_interlock
 
 IS_CONTROL = "--control" in sys.argv
@@ -63,7 +63,7 @@ def replace_stopped_host(cluster, bmc):
     cluster.spawn_node(2)
     if not wait_until(lambda: has_members(cluster, "0,1,2"), 20):
         return None, "db3"
-    assert wait_until(cluster.get_socket_file(2).exists, 10)
+    assert wait_for_socket(cluster.get_socket_file(2), 10)
     holder = start_holder(cluster, 2)
     cluster.pause_node(2)
     return holder, "db3"

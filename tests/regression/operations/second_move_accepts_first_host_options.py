@@ -13,7 +13,7 @@ import re
 import sys
 
 from agent_fixture import has_members, start_agent_cluster, start_holder
-from harness import Client, run_reproduction, wait_until
+from harness import Client, run_reproduction, wait_for_socket, wait_until
 
 
 def restart_at_address(cluster, host, options):
@@ -28,7 +28,7 @@ def restart_at_address(cluster, host, options):
     cluster.config_files["node-2"].write_text(text.replace("node-2.fence", "db3.fence"))
     cluster.spawn_node(2)
     assert wait_until(lambda: has_members(cluster, "0,1,2"), 30)
-    assert wait_until(cluster.get_socket_file(2).exists, 10)
+    assert wait_for_socket(cluster.get_socket_file(2), 10)
 
 
 def fence_twice_moved_node():

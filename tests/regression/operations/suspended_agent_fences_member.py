@@ -13,7 +13,7 @@ import signal
 import sys
 from pathlib import Path
 
-from harness import run_reproduction, wait_until
+from harness import run_reproduction, wait_for_socket, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster
 
 NODE_COUNT = 3 if "--beside-member" in sys.argv else 2
@@ -46,7 +46,7 @@ def start_beside_suspended_agent():
             cluster.start_node(1)
             if IS_CONTROL:
                 cluster.confirm_image()
-            if not wait_until((cluster.directory / "node-1.sock").exists, 30):
+            if not wait_for_socket(cluster.directory / "node-1.sock", 30):
                 return False, "node 1 waits"
             assert not cluster.is_fenced(1)
             if not IS_CONTROL:

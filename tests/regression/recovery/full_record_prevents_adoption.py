@@ -7,7 +7,7 @@ departure need recovery. The short lease only saves time. --control crashes 319 
 
 import sys
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import Cluster, run_reproduction, wait_for_socket
 from recovery_fixture import HANDLER_CONFIG, RecoveryHandler
 
 CRASH_COUNT = 319 if "--control" in sys.argv else 320
@@ -23,7 +23,7 @@ def reproduce():
             cluster.stop_node(0)
             socket_path.unlink()
             cluster.start_node(0)
-            assert wait_until(socket_path.exists, 20), cluster.read_log("node-0")[-1000:]
+            assert wait_for_socket(socket_path, 20), cluster.read_log("node-0")[-1000:]
             if crash_count >= BACKLOG_LIMIT:
                 handler = RecoveryHandler(cluster, 0)
                 handler.wait_for_recovery()

@@ -16,7 +16,7 @@ import multiprocessing
 import signal
 import sys
 
-from harness import Cluster, run_reproduction, wait_until
+from harness import Cluster, run_reproduction, wait_for_socket, wait_until
 from recovery_fixture import HANDLER_CONFIG, RecoveryHandler
 
 AGENT_CONFIG = 'fence_agent = "./agent"\nfence_options_file = "options"\nfence_timeout_ms = 1000\n'
@@ -62,7 +62,7 @@ def reproduce():
     with cluster, contextlib.ExitStack() as client_stack:
         for node_id in range(3):
             cluster.start_node(node_id)
-            assert wait_until((cluster.directory / f"node-{node_id}.sock").exists, 20)
+            assert wait_for_socket(cluster.directory / f"node-{node_id}.sock", 20)
         cluster.stop_node(2, signal.SIGTERM)
         handler, has_locks = RecoveryHandler(cluster, 0), multiprocessing.Event()
         client = multiprocessing.Process(target=run_client, args=(cluster, has_locks))

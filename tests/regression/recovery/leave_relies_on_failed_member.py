@@ -12,7 +12,7 @@ import signal
 import sys
 import time
 
-from harness import run_reproduction, wait_until
+from harness import run_reproduction, wait_for_socket, wait_until
 from link_fixture import SlowLinkCluster, acquire_persistent_locks
 from packet_filter import enter_private_namespace
 
@@ -36,7 +36,7 @@ def reproduce():
         cluster.stop_node(0, signal.SIGTERM)
         if "--kill-later" in sys.argv:
             cluster.stop_node(1)
-        assert wait_until((cluster.directory / "node-2.sock").exists, 40)
+        assert wait_for_socket(cluster.directory / "node-2.sock", 40)
         observer = cluster.connect(2)
         assert wait_until(
             lambda: isinstance(observer.execute("LOCK", "free", "EX", "NOWAIT"), int), 40)
