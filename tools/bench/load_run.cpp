@@ -35,7 +35,8 @@ history::HistoryWriter LoadRun::create_history() const {
   return take_value(history::HistoryWriter::create(
       plan_.history_directory, {node_id_, control_.incarnation_number},
       {.sampled_fraction = state_.check_fraction,
-       .has_blocking_calls = plan_.has_blocking_sessions()}));
+       .has_blocking_calls = plan_.has_blocking_sessions(),
+       .has_ordered_calls = plan_.options.acquires_all}));
 }
 
 std::unique_ptr<SessionRunner> LoadRun::make_runner(const SourceContext& context, Backend& backend,

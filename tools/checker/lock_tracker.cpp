@@ -65,6 +65,23 @@ void LockTracker::read_simultaneous_records() {
   return_time_ = next_record_ ? next_record_->time : std::max(time, lifetime_.possible_end);
 }
 
+void LockTracker::set_request_state(MonotonicTime time, TrackedLock& lock, RequestState state) {
+  const RequestState previous_state = std::exchange(lock.request_state, state);
+  if (!survey_.header.has_ordered_calls) {
+    return;
+  }
+  OrderedCall& call = ordered_calls_[lock.transaction];
+  call.queued_count += state == RequestState::queued ? 1 : 0;
+  call.queued_count -= previous_state == RequestState::queued ? 1 : 0;
+  call.pending_count += previous_state == RequestState::none ? 1 : 0;
+  if (state == RequestState::none) {
+    call.last_outcome_time = time;
+    if (--call.pending_count == 0) {
+      ordered_calls_.erase(lock.transaction);
+    }
+  }
+}
+
 void LockTracker::apply_record(const Record& record) {
   if (record.type == RecordType::request) {
     apply_request(record);
@@ -124,7 +141,7 @@ void LockTracker::apply_lock_record(const Record& record) {
 
 // From the call on, the node may give up the part of the old mode that the new one lacks.
 void LockTracker::begin_request(const Record& record, TrackedLock& lock) {
-  lock.request_state = RequestState::sent;
+  set_request_state(record.time, lock, RequestState::sent);
   lock.requested_mode = record.mode;
   lock.request_time = record.time;
   lock.request_return_time = return_time_;
@@ -140,7 +157,7 @@ void LockTracker::apply_queued(const Record& record, TrackedLock& lock) {
                             "was reported queued twice");
   }
   check_answer_delay(record.time, record.lock, lock);
-  lock.request_state = RequestState::queued;
+  set_request_state(record.time, lock, RequestState::queued);
   if (!lock.is_released) {
     emit_event(make_event(LockEventType::queued, record.time, record.lock, lock), lock);
   }
@@ -170,7 +187,7 @@ void LockTracker::apply_outcome(const Record& record, TrackedLock& lock) {
     lock.certain_mode = lock.granted_mode;
   }
   event.mode_after = lock.certain_mode;
-  lock.request_state = RequestState::none;
+  set_request_state(record.time, lock, RequestState::none);
   if (!lock.is_released) {
     emit_event(event, lock);
   }
@@ -298,11 +315,20 @@ std::string_view LockTracker::copy_name(std::string_view name) {
   return {copy, name.size()};
 }
 
+MonotonicTime LockTracker::get_submission_time(const TrackedLock& lock) const {
+  if (!survey_.header.has_ordered_calls) {
+    return lock.request_return_time;
+  }
+  const OrderedCall& call = ordered_calls_.at(lock.transaction);
+  const bool may_have_predecessor = call.queued_count != 0 || survey_.header.sampled_fraction < 1;
+  return may_have_predecessor ? kNever : std::max(lock.request_return_time, call.last_outcome_time);
+}
+
 void LockTracker::check_answer_delay(MonotonicTime time, LockId id, const TrackedLock& lock) {
   const MonotonicTime pending_until = get_progress_time(time);
   if (lock.request_state == RequestState::sent && !lock.is_released &&
       !survey_.header.has_blocking_calls &&
-      pending_until - kDelayLimit > lock.request_return_time &&
+      pending_until - kDelayLimit > get_submission_time(lock) &&
       !timeline_.has_disk_outage(lock.request_time, time)) {
     report_violation(Promise::rebuild, time, id, lock.name,
                      fmt::format("was neither queued nor answered from {} to {}",

@@ -58,7 +58,15 @@ class LockTracker {
     bool is_in_waiting_transaction = false;
   };
 
+  // The pending requests of one transaction, in a file with FileHeader::has_ordered_calls.
+  struct OrderedCall {
+    std::uint32_t pending_count = 0;
+    std::uint32_t queued_count = 0;
+    MonotonicTime last_outcome_time;
+  };
+
   void read_simultaneous_records();
+  void set_request_state(MonotonicTime time, TrackedLock& lock, RequestState state);
   void apply_record(const history::Record& record);
   void apply_request(const history::Record& record);
   void apply_lock_record(const history::Record& record);
@@ -78,6 +86,8 @@ class LockTracker {
   void emit_resource_event(const LockEvent& event);
   std::string_view copy_name(std::string_view name);
 
+  // Returns the latest time at which the `sent` request of `lock` can have left its node.
+  MonotonicTime get_submission_time(const TrackedLock& lock) const;
   void check_answer_delay(MonotonicTime time, LockId id, const TrackedLock& lock);
   void report_violation(Promise promise, MonotonicTime time, LockId id, std::string_view name,
                         std::string_view problem);
@@ -97,6 +107,7 @@ class LockTracker {
   MonotonicTime drained_time_;
   bool have_holds_ended_ = false;
   boost::unordered_flat_map<LockId, TrackedLock> locks_;
+  boost::unordered_flat_map<std::uint64_t, OrderedCall> ordered_calls_;  // By transaction.
   std::map<LockId, TrackedLock> retained_locks_;  // As they were at Lifetime::certain_end.
 
   std::pmr::monotonic_buffer_resource name_storage_;

@@ -68,7 +68,8 @@ Result<HistoryWriter> HistoryWriter::create(const std::filesystem::path& directo
                       .sampled_fraction = options.sampled_fraction,
                       .incarnation = incarnation,
                       .is_client = 1,
-                      .has_blocking_calls = options.has_blocking_calls});
+                      .has_blocking_calls = options.has_blocking_calls,
+                      .has_ordered_calls = options.has_ordered_calls});
 }
 
 Result<HistoryWriter> HistoryWriter::create_for_faults(const std::filesystem::path& directory) {

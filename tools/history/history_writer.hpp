@@ -32,6 +32,9 @@ struct WriterOptions {
   // The file merges the blocking calls of many sessions. So it has no `queued`, and any request may
   // have waited. No transaction may release a lock while it has a request pending.
   bool has_blocking_calls = false;
+  // The pending requests of a transaction are those of one acquire_all(), so each may have waited
+  // for the grant of another.
+  bool has_ordered_calls = false;
 };
 
 class HistoryWriter {

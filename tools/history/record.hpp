@@ -91,6 +91,7 @@ struct FileHeader {
   std::uint64_t appended_size = 0;  // Bytes of whole records.
   std::uint64_t logged_size = 0;    // How many of them are in the log; the rest are in the ring.
   std::uint64_t has_blocking_calls = 0;  // As in WriterOptions.
+  std::uint64_t has_ordered_calls = 0;   // As in WriterOptions.
 };
 
 }  // namespace interlock::history

@@ -1,4 +1,4 @@
-# case: TEST-100 @race
+# case: TEST-100 @manual
 """`interlock bench --acquire-all` reports violations for requests that wait behind healthy holders.
 
 Without a fault, a slow network makes the queues of a few seats longer than 10 s. The later names of

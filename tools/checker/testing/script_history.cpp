@@ -99,7 +99,9 @@ class ScriptWriter {
     } else if (verb == "fence") {
       get_writer(node).record_fence(time, {read_field<NodeId>(line), 1});
     } else if (verb == "blocking") {
-      get_writer(node, true);
+      get_writer(node, {.has_blocking_calls = true});
+    } else if (verb == "ordered") {
+      get_writer(node, {.has_ordered_calls = true});
     } else if (verb == "recovery") {
       get_writer(node).record_recovery(time, {read_field<NodeId>(line), 1});
     } else if (verb == "rebuild") {
@@ -121,11 +123,10 @@ class ScriptWriter {
   }
 
  private:
-  HistoryWriter& get_writer(NodeId node, bool has_blocking_calls = false) {
+  HistoryWriter& get_writer(NodeId node, history::WriterOptions options = {}) {
+    options.ring_size = 65536;
     if (!writers_.contains(node)) {
-      writers_.emplace(node, *HistoryWriter::create(
-                                 directory_, {node, 1},
-                                 {.ring_size = 65536, .has_blocking_calls = has_blocking_calls}));
+      writers_.emplace(node, *HistoryWriter::create(directory_, {node, 1}, options));
     }
     return writers_.at(node);
   }

@@ -11,6 +11,7 @@
 //   rebuild                                NODE completes one
 //   crash                                  the file is not closed
 //   blocking                               first for NODE: its file has blocking calls
+//   ordered                                first for NODE: its file has ordered calls
 //   kill, pause, isolate, stop_disk...     a fault of NODE
 // A NAME that ends with #BEGIN:END is that range of the name.
 // Other files are closed 1 ms after the script's last time.
