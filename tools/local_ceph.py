@@ -41,6 +41,8 @@ LOCAL_SETTINGS: dict[str, object] = {
     "ms_client_mode": "secure", "auth_allow_insecure_global_id_reclaim": "false",
     "bluestore_block_size": 4 << 30, "osd_memory_target": 1 << 30,
     "bluestore_debug_enforce_settings": "ssd",  # A virtual disk reports itself as rotational.
+    # An OSD reserves twice this from the host's fs.aio-max-nr, and aborts if that is exhausted.
+    "bdev_aio_max_queue_depth": 256,
     "osd_pool_default_pg_autoscale_mode": "off", "osd_max_markdown_count": 1000,
     "mon_data_avail_crit": 0, "mon_allow_pool_delete": "true",
 }
@@ -136,6 +138,10 @@ class CephCluster:
                 f'ceph_config_file = "{self.config_file}"\n')
 
     def _are_osds_up(self) -> bool:
+        for name in OSD_NAMES:
+            if (exit_status := self.daemons[name].poll()) is not None:
+                output = (self.directory / f"{name}.out").read_text(errors="replace")
+                raise RuntimeError(f"{name} exited with {exit_status}: {output[:4000]}")
         return [osd["up"] for osd in self.run_command("osd dump")["osds"]] == [1] * len(OSD_NAMES)
 
     def _is_group_clean(self, index: int) -> bool:
