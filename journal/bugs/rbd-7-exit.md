@@ -20,10 +20,12 @@ After 2 s the handler therefore calls `rados_shutdown` under the blocked calls, 
 
 **Wrong guesses.** Static objects that Ceph creates after the last registration of the handler: a trace of `__cxa_atexit` shows none. Closing the image with writes in flight: no core shows it.
 
-**Cause.** All three cores have `OPENSSL_cleanup` in the exiting thread, and OpenSSL's destructor of thread-specific data in the client's thread. That thread left the list of clients as its last statement, which precedes those destructors.
+**Cause.** All three cores have `OPENSSL_cleanup` in the exiting thread, and OpenSSL's destructor of thread-specific data in another. The client's thread left the list of clients as its last statement, which precedes those destructors.
 A program that closed its node and then returned from `main` had the same race, and so had `interlock node`.
 
 **Fix.** A second thread joins the client's thread, and only then removes the client. `std::notify_all_at_thread_exit` would not do, since it is itself such a destructor, in no defined order with OpenSSL's.
+
+That race was real, but the crash remained, in 4 of 1,894 exits. By their IDs the threads in the cores were the node's own, which is [API-190](api-190-exit-frees-openssl-state.md).
 
 **Cost.** One idle thread for each Ceph client.
 

@@ -61,6 +61,7 @@ class ThreadGroup : public std::enable_shared_from_this<ThreadGroup> {
   };
 
   std::array<Member, kMaxMemberCount>& get_members() { return members_; }
+  static bool is_thread_registered() { return current_member != nullptr; }
   // Whether the calling thread has real-time priority now, so that it must not spin.
   static bool is_thread_boosted() {
     return current_member != nullptr && current_member->is_boosted.load(std::memory_order_relaxed);

@@ -1,7 +1,7 @@
 interlock_add_component(transport
-  SOURCES acceptor.cpp connection.cpp hello.cpp input_merger.cpp peer.cpp poller.cpp prober.cpp
-          read_ahead.cpp record_layer.cpp send_queue.cpp session.cpp socket.cpp tls_context.cpp
-          tls_stream.cpp transport.cpp
+  SOURCES acceptor.cpp connection.cpp hello.cpp input_merger.cpp openssl_scope.cpp peer.cpp
+          poller.cpp prober.cpp read_ahead.cpp record_layer.cpp send_queue.cpp session.cpp
+          socket.cpp tls_context.cpp tls_stream.cpp transport.cpp
   LIBRARIES interlock_config interlock_posix OpenSSL::SSL PkgConfig::nettle spdlog::spdlog
             Threads::Threads)
 

@@ -32,11 +32,13 @@ SSL_SESSION* create_key_session(SSL* ssl, const PresharedKey& key) {
 
 TlsContext::TlsContext(std::filesystem::path key_file, std::vector<PresharedKey> keys,
                        spdlog::logger& logger)
-    : key_file_(std::move(key_file)),
-      keys_(std::move(keys)),
-      logger_(logger),
-      context_(SSL_CTX_new(TLS_method()), SSL_CTX_free),
-      buffer_method_(TlsStream::create_buffer_method(), BIO_meth_free) {
+    : key_file_(std::move(key_file)), keys_(std::move(keys)), logger_(logger) {
+  const OpenSslScope scope;
+  if (!scope.is_active()) {
+    return;  // Every handshake fails.
+  }
+  context_.reset(SSL_CTX_new(TLS_method()));
+  buffer_method_.reset(TlsStream::create_buffer_method());
   SSL_CTX* context = context_.get();
   INTERLOCK_CHECK(
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/cluster_config.hpp"
+#include "transport/openssl_scope.hpp"
 
 namespace interlock::transport {
 
@@ -38,8 +39,8 @@ class TlsContext {
   std::vector<PresharedKey> keys_;
   std::string key_file_error_;
   spdlog::logger& logger_;
-  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;
-  std::unique_ptr<BIO_METHOD, decltype(&BIO_meth_free)> buffer_method_;
+  std::unique_ptr<SSL_CTX, OpenSslDeleter<SSL_CTX_free>> context_;
+  std::unique_ptr<BIO_METHOD, OpenSslDeleter<BIO_meth_free>> buffer_method_;
 };
 
 }  // namespace interlock::transport

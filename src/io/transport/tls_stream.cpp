@@ -9,7 +9,12 @@
 namespace interlock::transport {
 
 TlsStream::TlsStream(TlsContext& context, ConnectionRole role, std::uint64_t records_per_key)
-    : ssl_(SSL_new(context.get_native_context()), SSL_free), records_per_key_(records_per_key) {
+    : records_per_key_(records_per_key) {
+  const OpenSslScope scope;
+  if (!scope.is_active()) {
+    return;  // decrypt() fails.
+  }
+  ssl_.reset(SSL_new(context.get_native_context()));
   BIO* bio = BIO_new(context.get_buffer_method());
   INTERLOCK_CHECK(ssl_ != nullptr && bio != nullptr, "OpenSSL is out of memory");
   BIO_set_data(bio, this);
@@ -59,6 +64,10 @@ void TlsStream::receive_secret(const SSL* ssl, const char* line) {
 
 Status TlsStream::decrypt(std::string_view ciphertext, ByteQueue& plaintext) {
   if (!is_established()) [[unlikely]] {
+    const OpenSslScope scope;
+    if (!scope.is_active()) {
+      return {StatusCode::io_error, "TLS: the process is exiting"};
+    }
     input_ = ciphertext;
     if (SSL_do_handshake(ssl_.get()) != 1) {
       return take_error();
@@ -69,6 +78,7 @@ Status TlsStream::decrypt(std::string_view ciphertext, ByteQueue& plaintext) {
     // Without read-ahead or tickets, OpenSSL has neither read nor written a record under the
     // traffic secrets, so both directions start at record 0.
     ssl_.reset();
+    is_established_ = true;
     ciphertext = std::exchange(input_, {});
   }
   return reader_.value().read_data(ciphertext, plaintext);

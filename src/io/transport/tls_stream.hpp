@@ -30,7 +30,7 @@ class TlsStream {
   static void receive_secret(const SSL* ssl, const char* line);
 
   // Whether the peer has proved that it has the key.
-  bool is_established() const { return ssl_ == nullptr; }
+  bool is_established() const { return is_established_; }
   // Whether the peer's first message was made with the key. Unlike the rest of the handshake, that
   // message could be a replay.
   bool has_key_proof() const { return writer_.has_value(); }
@@ -52,7 +52,8 @@ class TlsStream {
   // Called after an OpenSSL call that did not succeed. Returns ok if it only needs more input.
   Status take_error();
 
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;  // Null after the handshake.
+  std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> ssl_;  // Null after the handshake.
+  bool is_established_ = false;
   std::string_view input_;
   ByteQueue output_;
   std::uint64_t records_per_key_;
