@@ -3,6 +3,6 @@
 Found by a model-run test of 0.5.0. The socket attaches an owner's locks to a transaction at the `queued` event. That event waits until no former master can grant, which was taken to need the fence agent too. It now needs only the
 [lapse](dl-101-fence-agent-hides-deadlock.md) of each departure's lease.
 
-Not fixed: the event also waits for a paused member, until it answers or is evicted. With the default timing that is within the 2 s. With a long `suspicion_timeout_ms` it is DL-106. The fix is an event for a provisional position, which only the socket gets.
+The event also waits for a paused member, until it answers or is evicted. That was [DL-106](dl-106-paused-node-hides-owner-cycles.md).
 
 Test: `deadlock/postponed_queued_event_hides_deadlock.py`.

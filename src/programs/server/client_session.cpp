@@ -105,8 +105,13 @@ Progress ClientSession::await_event(const Status& status, PendingReply reply) {
 }
 
 Progress ClientSession::await_request(PendingReply reply, bool is_async) {
+  reply.request_time = server_.now;
+  if (const ClientLock* const record = locks_.find_lock(reply.lock);
+      record != nullptr && !record->is_transactional) {
+    server_.notxn_requests.push_back({server_.now, id_, reply.lock});
+  }
   if (is_async) {
-    locks_.add_async_request(reply.lock);
+    locks_.add_async_request(reply.lock, server_.now);
     write_reply(reply, writer_);
   } else {
     reply_ = std::move(reply);
@@ -493,6 +498,17 @@ void ClientSession::handle_queued_event(const Event& event) {
     push_lock_event("queued", event.lock, get_mode_name(event.mode));
   } else if (reply_ && reply_->lock == event.lock) {
     reply_->is_queued = true;
+  }
+}
+
+void ClientSession::record_overdue_request(LockId lock, MonotonicTime request_time) {
+  const auto async_request = locks_.get_async_requests().find(lock);
+  const bool is_pending =
+      async_request != locks_.get_async_requests().end()
+          ? async_request->second.time == request_time
+          : reply_ && reply_->lock == lock && reply_->request_time == request_time;
+  if (ClientLock* const record = is_pending ? locks_.find_lock(lock) : nullptr) {
+    locks_.get_owners().record_queued_event(*record);
   }
 }
 

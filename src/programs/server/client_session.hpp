@@ -200,6 +200,8 @@ class ClientSession {
   // Events, sliced work and the end of the connection.
 
   void handle_event(const Event& event);
+  // If that NOTXN request is still pending, it counts as queued from now on. See LockOwners.
+  void record_overdue_request(LockId lock, MonotonicTime request_time);
   // Ends the pending query with its reply from the ListFormatter.
   void write_list_reply(ByteQueue bytes);
   // Whether run_task_slice() would make progress.

@@ -180,6 +180,7 @@ void ConnectionSet::run_round() {
       schedule_connection(*connection);
     }
   }
+  record_overdue_requests();
   if (server_.now >= flush_deadline_) {
     schedule_deferred_output();
   }
@@ -234,6 +235,20 @@ void ConnectionSet::deliver_list_reply(LockService& service) {
     if (Connection* connection = find_connection(reply->connection)) {
       connection->get_session().write_list_reply(std::move(reply->bytes));
       return schedule_connection(*connection);
+    }
+  }
+}
+
+void ConnectionSet::record_overdue_requests() {
+  for (std::deque<NotxnRequest>& requests = server_.notxn_requests;
+       !requests.empty() && requests.front().time + kMaxQueuedEventDelay <= server_.now;
+       requests.pop_front()) {
+    if (Connection* const connection = find_connection(requests.front().connection)) {
+      ClientSession& session = connection->get_session();
+      session.record_overdue_request(requests.front().lock, requests.front().time);
+      if (session.get_locks().has_owner_work()) {
+        schedule_connection(*connection);
+      }
     }
   }
 }

@@ -66,6 +66,7 @@ class ConnectionSet {
   void schedule_connection(Connection& connection);
   void run_time_slice(Connection& connection, bool may_use_engine_thread);
   void deliver_list_reply(LockService& service);
+  void record_overdue_requests();
   void end_completed_writes();
   void schedule_deferred_output();
   void write_or_defer_output(Connection& connection);

@@ -6,15 +6,21 @@
 #include <optional>
 #include <set>
 
+#include "base/time.hpp"
 #include "server/client_lock_table.hpp"
 
 namespace interlock::server {
+
+inline constexpr Duration kMaxQueuedEventDelay = std::chrono::milliseconds(250);
 
 // Makes the NOTXN locks of each owner of one connection count as one transaction in deadlock
 // detection.
 //
 // Only a contended lock, which is queued or has blocked a request, can be on a cycle. So only those
 // are recorded here and attached, and an uncontended lock costs nothing.
+//
+// A rebuild can postpone the `queued` event of a request that has its position. So a request also
+// counts as queued once it has been pending for kMaxQueuedEventDelay.
 //
 // Invariants:
 //   1. A lock is attached only to the connection's transaction, after TXN.ATTACH or as a lock of

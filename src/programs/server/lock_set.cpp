@@ -52,19 +52,20 @@ void LockSet::remove_lock(ClientLock& record) {
   table_->erase_record(record);
 }
 
-void LockSet::add_async_request(LockId lock) {
-  auto& name = async_requests_[lock];
+void LockSet::add_async_request(LockId lock, MonotonicTime time) {
+  AsyncRequest& request = async_requests_[lock];
+  request.time = time;
   if (const ClientLock& record = *find_lock(lock); record.is_transactional) {
     const auto range = transaction_ranges_.find(lock);
-    name = async_names_.emplace(record.name.get_view(),
-                                range != transaction_ranges_.end() ? range->second : KeyRange());
+    request.name = async_names_.emplace(
+        record.name.get_view(), range != transaction_ranges_.end() ? range->second : KeyRange());
   }
 }
 
 bool LockSet::end_async_request(LockId lock) {
   const auto request = async_requests_.extract(lock);
-  if (request && request.mapped()) {
-    async_names_.erase(*request.mapped());
+  if (request && request.mapped().name) {
+    async_names_.erase(*request.mapped().name);
   }
   return !request.empty();
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/time.hpp"
 #include "lock/mode.hpp"
 #include "runtime/server_hooks.hpp"
 #include "server/client_lock_table.hpp"
@@ -62,7 +63,7 @@ class LockSet {
   bool has_async_request(std::string_view name, const KeyRange& range) const {
     return !async_names_.empty() && async_names_.contains({std::string(name), range});
   }
-  void add_async_request(LockId lock);
+  void add_async_request(LockId lock, MonotonicTime time);
   // Returns whether there was such a request.
   bool end_async_request(LockId lock);
   // Ends one of the requests, of which there must be some, and returns its lock.
@@ -81,6 +82,11 @@ class LockSet {
   using Names = std::multiset<std::pair<std::string, KeyRange>>;
   using List = boost::intrusive::list<ClientLock>;
 
+  struct AsyncRequest {
+    MonotonicTime time;
+    std::optional<Names::iterator> name;
+  };
+
   List& get_list(bool is_transactional) {
     return is_transactional ? transaction_locks_ : notxn_locks_;
   }
@@ -92,7 +98,7 @@ class LockSet {
   List transaction_locks_;
   List notxn_locks_;
   Names async_names_;
-  std::map<LockId, std::optional<Names::iterator>> async_requests_;
+  std::map<LockId, AsyncRequest> async_requests_;
   LockOwners owners_;
   std::map<LockId, LockSnapshot> snapshots_;
   std::map<LockId, KeyRange> transaction_ranges_;  // Of its range locks.

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
 #include "server/resp_writer.hpp"
 
 namespace interlock::server {
@@ -36,6 +37,7 @@ struct PendingReply {
   RetryCause retry_cause = RetryCause::none;
   std::uint32_t awaited_event_count = 1;
   LockId lock = LockId::none;  // The lock whose request it awaits, if any.
+  MonotonicTime request_time;  // Of that request.
   bool is_queued = false;
   bool awaits_query = false;  // Its result becomes `locks`.
   std::optional<Mode> prior_mode;

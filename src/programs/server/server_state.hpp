@@ -5,12 +5,14 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <interlock/interlock.hpp>
 #include <memory>
 #include <vector>
 
 #include "admin/connection_registry.hpp"
 #include "base/time.hpp"
+#include "server/client_lock_table.hpp"
 #include "server/lock_losses.hpp"
 #include "server/resp_parser.hpp"
 #include "server/server_lockspaces.hpp"
@@ -19,6 +21,12 @@ namespace interlock::server {
 
 class ConnectionSet;
 
+struct NotxnRequest {
+  MonotonicTime time;
+  ConnectionId connection = 0;
+  LockId lock = LockId::none;
+};
+
 struct ServerState {
   NodeId node_id = 0;
   bool has_fence_agent = false;
@@ -26,6 +34,8 @@ struct ServerState {
   std::shared_ptr<admin::ConnectionRegistry> registry =
       std::make_shared<admin::ConnectionRegistry>();
   ConnectionSet* connections = nullptr;
+  // Those of the last kMaxQueuedEventDelay, oldest first, whether or not they have ended.
+  std::deque<NotxnRequest> notxn_requests;
   std::unique_ptr<LockService> service;  // Of the default lockspace. Null while the node rejoins.
   ServerLockspaces lockspaces;
   RespParser parser;

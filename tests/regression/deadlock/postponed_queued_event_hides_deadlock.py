@@ -1,5 +1,5 @@
 # case: DL-102
-# case: DL-106 --pause @race
+# case: DL-106 --pause
 """Two Python clients that lock in opposite orders get no DeadlockError while a fence agent runs.
 
 Node 2 masters two rows, and has a CR lock on each when it crashes. Its fence agent takes 12 s. Two
