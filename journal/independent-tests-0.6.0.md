@@ -46,10 +46,10 @@ Two more models tested the changes after 03995886.
 - **The fixes.** Five finds. One is [DL-107](bugs/dl-107-victim-costs-cause-second-victim.md). Two were in the first fix of OPS-120, one of which was a double grant after a second move, and two in that of SOCK-12. Three of those are fixed, and the fourth is SOCK-15.
 - **The speed changes.** Reading found no defect, and neither did two minutes of runs with real nodes. 1 of 20,000 fresh simulator seeds showed [LOCK-21](bugs/lock-21-master-spins-before-registrations.md), and 15,000 more passed after its fix.
 
+Seed 2000610182, 1 of a tester's 48,000, was [REC-140](bugs/rec-140-second-adoption-misses-orphan.md).
+
 Leads that remain:
 
-- **Seed 2000610182 fails at ff357aa1,** 1 of that tester's 48,000. Two requests of one transaction adopt one orphan. The second gets `conflict` while the keeper logs the adoption of the first, which the application does not have yet.
-  The check calls that a missed orphan. It is probably an error of the check, but if the first is then cancelled, the orphan was reported as absent. That was not tried.
 - **Overlapping rounds may delay requests on a narrow link.** With 30,000 names of 240 bytes and links of 20 Mbit/s, the longest change during a drain took 3.7 s at protocol version 9 and 0.65 s at 8. That is one run of each, on a busy host.
   The rounds are paced by locks, and not by bytes.
 - After 20 s of drains and undrains on links of up to 60 ms, all 6,000 queued requests had failed, in one of two runs. 0.5.0 does the same, with `TRYAGAIN` and the cause `recovery`.

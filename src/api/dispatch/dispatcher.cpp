@@ -661,6 +661,11 @@ bool Dispatcher::is_adoption_awaited(void* notice_context) {
          context_.clients[client_id]->unconfirmed_adoptions.at(index);
 }
 
+bool Dispatcher::is_blocking_call(std::uint32_t queue) {
+  const Port* const port = context_.ports.find_port(queue);
+  return port != nullptr && port->is_session();
+}
+
 bool Dispatcher::is_client_stopped(void* notice_context) {
   const auto [client_id, index] = BindingKey::decode(notice_context);
   return context_.page.stop.is_stopped() || (index != 0 && context_.clients[client_id]->is_closed);

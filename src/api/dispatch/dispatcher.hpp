@@ -105,6 +105,7 @@ class Dispatcher final : private RequesterObserver {
   std::optional<Mode> find_unconfirmed_mode(void* notice_context) override;
   bool is_adoption_unconfirmed(void* notice_context) override;
   bool is_adoption_awaited(void* notice_context) override;
+  bool is_blocking_call(std::uint32_t queue) override;
   void record_end_by_id(std::string_view global_id) override;
   bool is_client_stopped(void* notice_context) override;
   bool is_value_optional(void* notice_context) override;

@@ -93,8 +93,9 @@ class ClaimSelector {
     }));
   }
 
-  // The confirmation of a grant to the same transaction may wait for this adoption.
-  bool is_granted_to_transaction(PoolIndex lock) const {
+  // The confirmation of a grant to the same call waits for this adoption. Any other unconfirmed
+  // adoption can still be undone by itself, so its orphan is not absent yet.
+  bool is_granted_to_same_call(PoolIndex lock) const {
     const Claim* const claim = find_claim(lock);
     return claim != nullptr && claim->adopter.owner == sender_ &&
            request_.handle != TransactionHandle::none && claim->transaction == request_.handle &&
@@ -110,7 +111,7 @@ class ClaimSelector {
         outcome = KeeperOutcome::ok;
       } else if (custody == Custody::retained) {
         outcome = outcome == KeeperOutcome::conflict ? KeeperOutcome::retained : outcome;
-      } else if (custody != Custody::held && !is_granted_to_transaction(lock)) {
+      } else if (custody != Custody::held && !is_granted_to_same_call(lock)) {
         outcome = KeeperOutcome::undecided;
       }
       return selected_lock_ == 0;

@@ -68,6 +68,7 @@ struct ClaimRequest {
   std::string name;
   Mode mode = Mode::NL;
   TransactionId transaction;
+  // Equal among the sender's adoptions that succeed or fail together, and `none` for any other.
   TransactionHandle handle = TransactionHandle::none;
   std::string global_id;  // Unless it is empty, only a lock of that prepared transaction matches.
   // The other fields are those of a recovery handler's adoption.

@@ -31,6 +31,8 @@ class RequesterObserver {
   virtual bool is_adoption_awaited(void* notice_context) {
     return is_adoption_unconfirmed(notice_context);
   }
+  // Whether the events of `queue` go to a blocking call, which receives all its grants together.
+  virtual bool is_blocking_call(std::uint32_t /*queue*/) { return false; }
   // An end of `global_id` has found no prepared transaction. The driver must cancel each prepare of
   // that ID that has been called, and that it has yet to pass to the engine.
   virtual void record_end_by_id(std::string_view /*global_id*/) {}

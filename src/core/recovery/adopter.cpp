@@ -104,9 +104,14 @@ void Adopter::send_claim(LockId id, PageProbeResult page_probe) {
                        .range = {EncodedRange(table_.get_range(lock))},
                        .page_probe = {page_probe}};
   if (const PoolIndex transaction = table_[lock].transaction; transaction != 0) {
-    request.handle = transactions.get_handle(transaction);
+    const TransactionHandle handle = transactions.get_handle(transaction);
     if (transactions[transaction].is_adopting) {
+      request.handle = handle;
       request.global_id = transactions[transaction].global_id;
+    } else if (const std::uint64_t queue = table_.get_request(lock).target.queue;
+               context_.observer->is_blocking_call(queue)) {
+      // The queue distinguishes the calls of two threads in one transaction.
+      request.handle = TransactionHandle{static_cast<std::uint64_t>(handle) ^ (queue << 40)};
     }
     request.is_joined = transactions[transaction].is_joined;
   }

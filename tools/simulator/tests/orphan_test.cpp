@@ -60,6 +60,28 @@ class OrphanTest : public testing::Test {
   SimulatedNetwork& network_ = cluster_.get_network();
 };
 
+// REC-140. The second adoption is decided while the log has the first, which is still undelivered.
+TEST(RepeatedAdoptionTest, FindsTheOrphanOfACancelledAdoptionOfItsTransaction) {
+  for (const bool cancels_first : {false, true}) {
+    OrphanCluster cluster;
+    cluster.create_orphans("row");
+    ClientTransaction& transaction = cluster.begin_transaction(kAdopter);
+    cluster.get_injector().stop_disk(50ms, /*is_restart=*/false);
+    ClientLock& first = cluster.request_lock(transaction, "row", Mode::EX, kAdoption);
+    cluster.run_for(10ms);
+    const ClientLock& second = cluster.request_lock(transaction, "row", Mode::EX, kAdoption);
+    cluster.run_for(10ms);
+    ASSERT_TRUE(first.is_pending());
+    if (cancels_first) {
+      cluster.get_client().cancel_request(first);
+    }
+    EXPECT_EQ(cluster.wait_for_outcome(first),
+              cancels_first ? StatusCode::cancelled : StatusCode::ok);
+    EXPECT_EQ(cluster.wait_for_outcome(second),
+              cancels_first ? StatusCode::ok : StatusCode::conflict);
+  }
+}
+
 // A guard ends its predecessor at the master, so a withdrawn one would leave the orphan uncovered.
 TEST(OrphanGuardTest, OutlastsStallWhileItsMasterDefersIt) {
   ScriptedCluster cluster(
