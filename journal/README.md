@@ -53,6 +53,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Cycles through a slow member](deadlock-slow-member.md) | In force |
 | [The 2 s deadlock bound on slow machines](deadlock-bound.md) | In force |
 | [200,000 deadlocks at once](deadlock-size.md) | In force; the target for unrelated transactions is missed |
+| [One victim for cycles that are seen late](deadlock-survivors.md) | In force |
 | [The hottest train](hottest-train.md) | In force |
 | [`acquire_all` without deadlocks](ordered-requests.md) | In force |
 

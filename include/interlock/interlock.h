@@ -271,7 +271,7 @@ typedef struct interlock_transaction_options {
   /* Receives ABORT_REQUESTED, and BLOCKING for locks taken by the blocking calls. */
   interlock_queue* notice_queue;
   void* notice_context;
-  uint32_t victim_cost; /* The lowest cost on a cycle is the deadlock victim. */
+  uint32_t victim_cost; /* The lowest cost on a cycle is the preferred deadlock victim. */
 } interlock_transaction_options;
 
 typedef struct interlock_node_options {

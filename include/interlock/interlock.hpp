@@ -69,7 +69,7 @@ struct Event {
 struct TransactionOptions {
   // Shown to operators: session, user, statement. At most kMaxLabelSize bytes.
   std::string_view label;
-  // The transaction with the lowest cost on a cycle is the deadlock victim.
+  // The transaction with the lowest cost on a cycle is the preferred deadlock victim.
   std::uint32_t victim_cost = 0;
   // Receives `abort_requested`, and `blocking` for locks taken by the blocking calls.
   CompletionQueue* notice_queue = nullptr;

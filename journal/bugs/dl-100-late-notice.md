@@ -8,7 +8,7 @@ Only a lower victim cost, and the order of two conversions on one resource, prec
 
 | Option | Verdict |
 |---|---|
-| Spare the survivors of a broken cycle | No. With thousands of holders it cancels them all in place of one DDL request. |
+| Spare the survivors of a broken cycle | Not alone. With thousands of holders it cancels them all in place of one DDL request. It was added later, for the cases that this rule leaves. |
 | Wait until the request is some milliseconds old | No. That is a guess about the links, and fails for a paused member. |
 | A barrier from each member to each master before a cancel | Not built. It is exact only while all members answer, and costs a round for each such deadlock, to which throughput under thrashing is inversely proportional. |
 | Prefer the closing request whenever it waits for a shared mode | No. A large transaction would lose to a small one over any row with a single reader. |
@@ -16,12 +16,13 @@ Only a lower victim cost, and the order of two conversions on one resource, prec
 
 **Cost:** such a request now loses even if it has closed only one cycle and has the most locks. DDL that must win raises its victim cost. `Queued` grows by 1 byte, and a reported wait by 9.
 
-**What remains** is in the manual's limits. A cycle that a silent node hides can still take a second request, if the closing request had one blocker. So can two requests that are queued within a link's delay, or within the offset of two hosts' clocks.
-The rule also does not apply to a component in which no request lies on all cycles.
+**The remainders** were a cycle that a silent node hides, two requests that are queued within a link's delay, and a component in which no request lies on all cycles.
+[Sparing the survivors](../deadlock-survivors.md) now covers those. That entry proves that no resolver covers every case, and [DL-140](dl-140-late-cycle-of-survivors.md) is what one still could.
+Before `upgrade finalize` neither rule applies, since a 0.5.0 member reports no times.
 
 | Trials with two victims on one cycle | Before | After |
 |---|--:|--:|
 | 5,000 other holders | 11 of 30 | 0 of 30 |
 | The second holder's node pauses | 10 of 10 | 0 of 10 |
 
-Tests: `DeadlockEngineTest.TakesOneVictimFromCyclesWhoseNoticesArriveSeparately`, `deadlock/late_notice_causes_second_victim.py`, and the planted bug `deadlocks/closing-request-is-not-preferred`.
+Tests: `DeadlockEngineTest.TakesOneVictimFromCyclesWhoseNoticesArriveSeparately`, `SecondVictimTest`, `deadlock/late_notice_causes_second_victim.py`, and the planted bug `deadlocks/closing-request-is-not-preferred`.

@@ -61,7 +61,8 @@ class DeadlockChecker {
           has_cycle && (resource_class == kRing || resource_class >= kMixed)) {
         EntryList costlier_requests = concurrent;
         std::erase_if(costlier_requests, [&](const Entry* other) {
-          return get_victim_cost(other->transaction) < get_victim_cost(victim.transaction);
+          return get_victim_cost(other->transaction) < get_victim_cost(victim.transaction) &&
+                 !may_be_spared(*other, victim, concurrent);
         });
         record_check(results_["deadlock_lowest_cost"], has_cycle_among(costlier_requests), &victim);
       }
@@ -79,6 +80,21 @@ class DeadlockChecker {
   }
 
  private:
+  // Whether the transaction of `request` may have survived another cycle after `request` and
+  // `victim` were submitted. A new resolver assumes that of each request that was on a cycle.
+  static bool may_be_spared(const Entry& request, const Entry& victim,
+                            const EntryList& concurrent) {
+    const int64_t start_ns = std::max(request.call_ns, victim.call_ns);
+    if (has_overlap(fault_intervals, start_ns - 2 * kSecondNs, victim.outcome_ns)) {
+      return true;
+    }
+    return get_class(victim.resource) != kRing &&
+           std::ranges::any_of(concurrent, [&](const Entry* other) {
+             return other != &victim && other != &request && other->outcome == kDeadlock &&
+                    get_possible_end(*other) >= start_ns;
+           });
+  }
+
   // The wait-for graph of `requests`. The certain graph is a subgraph of the real one, and the
   // other a supergraph.
   struct WaitGraph {

@@ -31,7 +31,7 @@ interlock_add_test(prior_art SHARDS 3 SOURCES tests/prior_art_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulator_regression SOURCES tests/rare_schedule_test.cpp tests/join_test.cpp
                    tests/hot_resource_test.cpp tests/lockspace_test.cpp tests/prefetch_test.cpp
-                   tests/request_sequence_test.cpp
+                   tests/request_sequence_test.cpp tests/second_victim_test.cpp
                    tests/rebuild_deadlock_test.cpp tests/regression_test.cpp tests/requester_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(transcript SOURCES tests/transcript_test.cpp LIBRARIES interlock_simulator)

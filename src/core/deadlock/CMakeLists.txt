@@ -3,7 +3,8 @@ interlock_add_component(deadlock
           cycle_search.cpp exact_selector.cpp overlap_cover.cpp
           deadlock_detector.cpp detection_round.cpp resolver.cpp resolver_election.cpp
           report_collector.cpp round_part.cpp round_reports.cpp round_task.cpp
-          round_analysis.cpp survivor_graph.cpp victim_registry.cpp victim_selector.cpp
+          round_analysis.cpp survivor_graph.cpp survivor_search.cpp victim_registry.cpp
+          victim_selector.cpp
           wait_chain_lengths.cpp wait_for_graph.cpp wait_for_graph_ranges.cpp wait_reporter.cpp
           wait_table.cpp
   LIBRARIES interlock_lock)

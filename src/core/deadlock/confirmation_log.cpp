@@ -8,14 +8,16 @@ namespace interlock::deadlock {
 void ConfirmationLog::begin_term() {
   std::move(current_queries_.begin(), current_queries_.end(), std::back_inserter(earlier_queries_));
   current_queries_.clear();
+  earlier_term_end_time_ = kNever;
 }
 
-void ConfirmationLog::expire_queries(const WaitQuery& wait_query) {
+void ConfirmationLog::expire_queries(MonotonicTime now, const WaitQuery& wait_query) {
   std::erase_if(current_queries_, [&wait_query](const ConfirmationQuery& query) {
     return query.round.number < wait_query.round.number &&
            std::ranges::count(wait_query.running_rounds, query.round.number) == 0;
   });
   if ((view_.nodes & ~wait_query.nodes_in_term) == 0) {
+    earlier_term_end_time_ = std::min(earlier_term_end_time_, now);
     earlier_queries_.clear();
     victim_nodes_ = decltype(victim_nodes_)();
   }

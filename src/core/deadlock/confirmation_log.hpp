@@ -22,7 +22,9 @@ class ConfirmationLog {
   void begin_term();
   void add_query(ConfirmationQuery query) { current_queries_.push_back(std::move(query)); }
   // `wait_query` is of the current term.
-  void expire_queries(const WaitQuery& wait_query);
+  void expire_queries(MonotonicTime now, const WaitQuery& wait_query);
+  // No cancel of an earlier term takes effect after this time. kNever while that is not known.
+  MonotonicTime get_earlier_term_end_time() const { return earlier_term_end_time_; }
 
   // Returns false if no query of an earlier term remains to be indexed.
   bool index_earlier_query();
@@ -31,6 +33,7 @@ class ConfirmationLog {
 
  private:
   const View& view_;
+  MonotonicTime earlier_term_end_time_ = kNever;
   std::deque<ConfirmationQuery> current_queries_;
   std::deque<ConfirmationQuery> earlier_queries_;
   // LockCheck::victim_nodes of the indexed queries, by lock and version.

@@ -214,9 +214,12 @@ bool CycleSearch::needs_removed_mode(Vertex vertex, Vertex start) const {
 
 // Breadth-first search in which only requests count toward the distance.
 Cycle CycleSearch::find_shortest_cycle(Vertex start, CycleConstraint constraint) {
-  const auto is_too_cheap = [&](Vertex vertex) {
-    return constraint.min_victim_cost != 0 && graph_.is_request(vertex) &&
-           graph_.get_transaction(vertex).victim_cost < constraint.min_victim_cost;
+  const auto violates_constraint = [&](Vertex vertex) {
+    return graph_.is_request(vertex) &&
+           ((constraint.min_victim_cost != 0 &&
+             graph_.get_transaction(vertex).victim_cost < constraint.min_victim_cost) ||
+            (constraint.end_time != WallTime::max() &&
+             graph_.get_lock(vertex).dispatch_time >= constraint.end_time));
   };
   ++search_number_;
   stack_.assign(1, start);
@@ -231,7 +234,7 @@ Cycle CycleSearch::find_shortest_cycle(Vertex start, CycleConstraint constraint)
       if (target == start) {
         return trace_cycle(start, vertex);
       }
-      if (is_usable(target) && !is_visited(target) && !is_too_cheap(target)) {
+      if (is_usable(target) && !is_visited(target) && !violates_constraint(target)) {
         states_[target].search_number = search_number_;
         states_[target].link = vertex;
         (graph_.is_request(target) ? next_layer_ : stack_).push_back(target);

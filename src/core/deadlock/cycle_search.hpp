@@ -14,9 +14,10 @@ namespace interlock::deadlock {
 using Cycle = VertexList;
 
 struct CycleConstraint {
-  std::uint32_t min_victim_cost = 0;  // Of each request's transaction.
+  std::uint64_t min_victim_cost = 0;  // Of each request's transaction.
   // No edge may need the requested mode of a removed request other than the start.
   bool avoids_removed_modes = false;
+  WallTime end_time = WallTime::max();  // Each other request has an earlier dispatch_time.
 };
 
 class CycleSearch {

@@ -55,8 +55,8 @@ void DeadlockDetector::install_term(MonotonicTime now) {
                       term, get_node(self_)},
       now);
   if (term.resolver == self_) {
-    resolver_ = std::make_unique<Resolver>(RoundContext{outbox_, recent_deadlocks_, config_}, term,
-                                           view_.nodes);
+    resolver_ = std::make_unique<Resolver>(
+        RoundContext{outbox_, recent_deadlocks_, config_, view_.lockspaces}, term, view_.nodes);
   }
 }
 

@@ -98,7 +98,7 @@ class Analysis {
   // Returns the requests of each victim's cycle, the victim first.
   std::vector<std::vector<std::size_t>> select_cycles() {
     CycleSearch search(graph_);
-    const auto [victims, cycles] =
+    const auto [victims, cycles, survivors] =
         VictimSelector(graph_, search).select_victims(search.find_all_components());
     VertexList first_requests;
     std::vector<std::vector<std::size_t>> result;

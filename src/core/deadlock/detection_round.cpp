@@ -98,7 +98,13 @@ std::uint64_t DetectionRound::run_part_slice(MonotonicTime now) {
     chained_count_ = std::max(chained_count_, part.get_chained_count());
     if (part.has_cancelled_victim()) {
       has_cancelled_victim_ = true;
-      resolved_chained_count_ = std::max(resolved_chained_count_, part.get_chained_count());
+      for (ThrashingNotice& notice : part.get_thrashing_notices()) {
+        ThrashingNotice& highest =
+            thrashing_notices_[state_.context.lockspaces.get_lockspace(notice.name)];
+        if (notice.chained_count > highest.chained_count) {
+          highest = std::move(notice);
+        }
+      }
     }
     state_.context.release_data(part.take_analysis());
     parts_.erase(entry);
@@ -124,17 +130,11 @@ MonotonicTime DetectionRound::get_overlap_time() const {
   return collector_.is_large() ? kNever : start_time_ + kOverlapDelay;
 }
 
-void DetectionRound::send_thrashing_notice() const {
-  const RoundContext& context = state_.context;
-  if (resolved_chained_count_ < kThrashingChainedCount || context.recent_deadlocks.empty()) {
-    return;
+void DetectionRound::send_thrashing_notices() {
+  for (auto& [lockspace, notice] : thrashing_notices_) {
+    notice.round_duration = state_.progress_time - start_time_;
+    state_.context.outbox.broadcast(state_.participants, notice);
   }
-  const std::vector<DeadlockParticipant>& cycle = context.recent_deadlocks.back().cycle;
-  context.outbox.broadcast(
-      state_.participants,
-      ThrashingNotice{state_.progress_time - start_time_, resolved_chained_count_,
-                      static_cast<std::uint32_t>(cycle.size()), cycle.front().transaction,
-                      cycle.front().label, cycle.front().name});
 }
 
 }  // namespace interlock::deadlock

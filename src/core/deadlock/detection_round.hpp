@@ -69,7 +69,7 @@ class DetectionRound {
   bool has_cancelled_victim() const { return has_cancelled_victim_; }
   // The most chained transactions behind one reported cycle.
   std::uint32_t get_chained_count() const { return chained_count_; }
-  void send_thrashing_notice() const;
+  void send_thrashing_notices();
 
  private:
   bool has_next_part() const { return next_part_index_ < part_count_; }
@@ -93,7 +93,8 @@ class DetectionRound {
   // Of the finished parts.
   std::uint64_t part_step_count_ = 0;
   std::uint32_t chained_count_ = 0;
-  std::uint32_t resolved_chained_count_ = 0;  // Among the parts that have cancelled a victim.
+  // Each has the highest chained_count among the parts that have cancelled a victim.
+  std::map<LockspaceId, ThrashingNotice> thrashing_notices_;
   bool has_found_cycle_ = false;
   bool has_cancelled_victim_ = false;
 };

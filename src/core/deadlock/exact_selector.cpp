@@ -14,12 +14,16 @@ class ExactSelector {
     for (std::size_t index = 0; index < requests.size(); ++index) {
       successors_.push_back(find_successor_mask(component, requests[index]));
     }
-  }
-
-  VertexList select_victims() {
     for (std::size_t index = 0; index < requests_.size(); ++index) {
       extend_path(get_bit(index), 0, index, get_bit(index) - 1);
     }
+  }
+
+  std::vector<std::uint64_t> take_cycles() {
+    return try_count_steps(0) ? std::move(cycles_) : std::vector<RequestMask>();
+  }
+
+  VertexList select_victims() {
     const RequestMask victim_mask = cover_cycles(0, find_cheapest_requests());
     VertexList victims;
     visit_requests(victim_mask, [&](std::size_t index) { victims.push_back(requests_[index]); });
@@ -89,7 +93,7 @@ class ExactSelector {
     };
     RequestMask cheapest = 0;
     for (const RequestMask cycle : cycles_) {
-      std::uint32_t min_cost = UINT32_MAX;
+      std::uint64_t min_cost = UINT64_MAX;
       visit_requests(cycle,
                      [&](std::size_t index) { min_cost = std::min(min_cost, get_cost(index)); });
       visit_requests(cycle, [&](std::size_t index) {
@@ -135,6 +139,12 @@ class ExactSelector {
 VertexList select_one_victim_per_cycle(const WaitForGraph& graph, const VertexList& component,
                                        const VertexList& requests) {
   return ExactSelector(graph, component, requests).select_victims();
+}
+
+std::vector<std::uint64_t> list_chordless_cycles(const WaitForGraph& graph,
+                                                 const VertexList& component,
+                                                 const VertexList& requests) {
+  return ExactSelector(graph, component, requests).take_cycles();
 }
 
 }  // namespace interlock::deadlock

@@ -4,6 +4,8 @@
 // a step limit that is linear in the number of requests.
 #pragma once
 
+#include <vector>
+
 #include "deadlock/wait_for_graph.hpp"
 
 namespace interlock::deadlock {
@@ -16,5 +18,11 @@ inline constexpr std::size_t kMaxExactRequestCount = 64;
 // victim first.
 VertexList select_one_victim_per_cycle(const WaitForGraph& graph, const VertexList& component,
                                        const VertexList& requests);
+
+// Returns the chordless cycles of `component`, or an empty list at the step limit. Bit i of each
+// stands for requests[i]. `requests` are those of `component`, at most kMaxExactRequestCount.
+std::vector<std::uint64_t> list_chordless_cycles(const WaitForGraph& graph,
+                                                 const VertexList& component,
+                                                 const VertexList& requests);
 
 }  // namespace interlock::deadlock

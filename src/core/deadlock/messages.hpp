@@ -64,6 +64,9 @@ struct WaitEntry {
   bool is_leaf = false;
   AddedField<9, WallTime> queued_time;
   AddedField<9, bool> has_several_blockers;
+  AddedField<9, WallTime> dispatch_time;
+  // Set if the request may have survived a cycle in an earlier term. See ReportedLock.
+  AddedField<9, std::optional<WallTime>> survival_time;
 };
 
 // Member to resolver. A round with all members starts after each of these.
@@ -115,6 +118,7 @@ struct WaitReport {
   // unless joined_transactions lists it. The second has the queried names with too many locks.
   std::vector<AwaitedName> awaited_names;  // Count toward kMaxChunkSize.
   std::vector<std::uint64_t> omitted_name_hashes;
+  AddedField<9, WallTime> send_time;  // It bounds the offset of the times in `entries`.
 };
 
 struct QueuePosition {
@@ -199,6 +203,7 @@ struct CancelReport {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 9;
   RoundId round;
   std::vector<LockVersion> uncancelled_victims;
+  AddedField<9, WallTime> cancel_time;  // Of the last victim.
 };
 
 // The remaining messages elect the resolver.

@@ -112,10 +112,26 @@ void ReportCollector::record_first_answer(MonotonicTime now, NodeId sender) {
   }
 }
 
+void ReportCollector::convert_times(MonotonicTime now, WaitReport& report) const {
+  const WallTime send_time = report.send_time.value;
+  if (send_time == WallTime()) {
+    return;  // The protocol version is below 9.
+  }
+  const Duration correction = context_.convert_member_time(send_time, start_time_, now) - send_time;
+  for (WaitEntry& entry : report.entries) {
+    entry.queued_time.value += correction;
+    entry.dispatch_time.value += correction;
+    if (std::optional<WallTime>& time = entry.survival_time.value) {
+      *time += correction;
+    }
+  }
+}
+
 void ReportCollector::receive_report(MonotonicTime now, NodeId sender, WaitReport report) {
   if (!accept_report(now, sender, WaitReport::kType, report.is_last)) {
     return;
   }
+  convert_times(now, report);
   if (is_focused_) {
     closure_.add_report(report);
   } else {

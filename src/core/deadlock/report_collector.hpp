@@ -47,6 +47,7 @@ class ReportCollector : public RoundTask {
   Task collect_holds();
   Task query_transaction_holds(NodeMask nodes);
   Task divide_reports();
+  void convert_times(MonotonicTime now, WaitReport& report) const;
   void record_first_answer(MonotonicTime now, NodeId sender);
 
   const bool is_focused_ = false;
@@ -55,6 +56,7 @@ class ReportCollector : public RoundTask {
   NodeMask nodes_with_reported_holds_ = 0;
   NodeMask final_nodes_ = 0;  // The recipient of the final WaitQuery, if any.
   std::array<std::uint32_t, kMaxNodeCount> blocking_lock_counts_{};
+  const MonotonicTime start_time_ = round_.progress_time;
   MonotonicTime query_time_ = round_.progress_time;  // Of the latest WaitQuery.
   bool is_superseded_ = false;
   bool is_abandoned_ = false;

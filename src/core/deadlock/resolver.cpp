@@ -86,6 +86,8 @@ void Resolver::request_round() {
 }
 
 void Resolver::run_timers(MonotonicTime now) {
+  context_.survivors.erase_expired_records(
+      now, rounds_.empty() ? now : rounds_.front().round->get_start_time());
   if (now < deadline_) {
     return;
   }
@@ -244,7 +246,7 @@ void Resolver::finish_round(MonotonicTime now, std::size_t round_index) {
       earliest_focus_time_ = now + kThrashingFocusPause;
     }
   }
-  finished.round->send_thrashing_notice();
+  finished.round->send_thrashing_notices();
   schedule_next_round(now, finished);
   finished.round->release_reports();
   rounds_.erase(rounds_.begin() + round_index);

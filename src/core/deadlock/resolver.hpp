@@ -37,7 +37,9 @@ class Resolver {
   }
 
   void run_timers(MonotonicTime now);
-  MonotonicTime get_next_deadline() const { return deadline_; }
+  MonotonicTime get_next_deadline() const {
+    return std::min(deadline_, rounds_.empty() ? context_.survivors.get_expiry_time() : kNever);
+  }
   bool is_idle() const;
 
  private:

@@ -36,7 +36,9 @@ void RoundAnalysis::fill_table() {
 void RoundAnalysis::find_locks_on_cycles() {
   fill_table();
   find_components();
-  chained_count_ = has_cycle() ? count_chained_transactions() : 0;
+  if (has_cycle()) {
+    count_chained_transactions();
+  }
   const auto& [graph, search] = *graph_state_;
   std::vector<bool> is_listed(table_.get_locks().size());
   for (const VertexList& component : components_) {
@@ -61,9 +63,9 @@ void RoundAnalysis::find_components() {
   plan_ = CancelPlan(graph_state_->graph, graph_state_->search, components_);
 }
 
-// Returns the most behind one deadlock, since the sum grows with a healthy cluster's size.
+// Counts for each deadlock, since the sum grows with a healthy cluster's size.
 // Searches the reversed graph from the cycles. Edge 2 * vertex + index leads to target `index`.
-std::uint32_t RoundAnalysis::count_chained_transactions() const {
+void RoundAnalysis::count_chained_transactions() {
   const auto& [graph, search] = *graph_state_;
   VertexList first_edges(graph.get_vertex_count(), kNoIndex);
   VertexList next_edges(2 * first_edges.size());
@@ -81,7 +83,6 @@ std::uint32_t RoundAnalysis::count_chained_transactions() const {
     }
   }
   VertexList pending;
-  std::uint32_t max_chained_count = 0;
   for (const VertexList& component : components_) {
     pending.push_back(component.front());
     std::uint32_t chained_count = 0;
@@ -97,9 +98,42 @@ std::uint32_t RoundAnalysis::count_chained_transactions() const {
         pending.push_back(edge / 2);
       }
     }
-    max_chained_count = std::max(max_chained_count, chained_count);
+    chained_count_ = std::max(chained_count_, chained_count);
+    if (chained_count >= kThrashingChainedCount) {
+      const auto end = std::ranges::lower_bound(component, table_.get_wait_count());
+      thrashing_components_.emplace_back(VertexList(component.begin(), end), chained_count);
+    }
   }
-  return max_chained_count;
+}
+
+void RoundAnalysis::describe_thrashing_deadlocks(const VertexList& victims,
+                                                 std::span<const Cycle> cycles,
+                                                 const HugePageVector<LockText>& texts) {
+  if (thrashing_components_.empty()) {
+    return;
+  }
+  const WaitForGraph& graph = graph_state_->graph;
+  // By request: those on its cycle if it is a victim, kNoIndex if that is not traced, or else 0.
+  HugePageVector<std::uint32_t> request_counts(table_.get_wait_count());
+  for (const Vertex victim : victims) {
+    request_counts[victim] = kNoIndex;
+  }
+  for (const Cycle& cycle : cycles) {
+    request_counts[cycle.front()] =
+        std::ranges::count_if(cycle, [&](Vertex vertex) { return graph.is_request(vertex); });
+  }
+  for (const auto& [requests, chained_count] : thrashing_components_) {
+    const auto victim = std::ranges::find_if(
+        requests, [&](Vertex request) { return request_counts[request] != 0; });
+    if (victim != requests.end()) {
+      thrashing_notices_.push_back(
+          {.chained_count = chained_count,
+           .request_count = std::min<std::uint32_t>(request_counts[*victim], requests.size()),
+           .transaction = graph.get_transaction(*victim).id,
+           .label = std::string(texts[*victim].label),
+           .name = std::string(texts[*victim].name)});
+    }
+  }
 }
 
 LockCheck RoundAnalysis::make_check(std::uint32_t lock_index) const {
@@ -117,8 +151,12 @@ void RoundAnalysis::select_victims() {
   if (exclude_unconfirmed_locks(texts)) {
     find_components();
   }
-  const Selection selection = VictimSelector(graph_state_->graph, graph_state_->search)
-                                  .select_victims(std::move(components_));
+  auto& [graph, search] = *graph_state_;
+  for (const Vertex request : list_spared_requests(graph, search, components_)) {
+    table_.spare_transaction(graph.get_lock(request).transaction_index);
+  }
+  Selection selection = VictimSelector(graph, search).select_victims(std::move(components_));
+  survivors_ = std::move(selection.survivors);
   for (const Vertex victim : selection.victims) {
     const NodeId node = table_.get_locks()[victim].node;
     plan_.add_victim(victim, node);
@@ -128,6 +166,7 @@ void RoundAnalysis::select_victims() {
   for (const Cycle& cycle : cycles.last(std::min(cycles.size(), kMaxRecentDeadlockCount))) {
     victim_cycles_.push_back(describe_cycle(cycle, texts));
   }
+  describe_thrashing_deadlocks(selection.victims, cycles, texts);
   graph_state_.reset();
   confirmations_ = {};
 }

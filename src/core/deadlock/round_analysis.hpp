@@ -11,6 +11,7 @@
 #include "deadlock/cancel_plan.hpp"
 #include "deadlock/deadlock_report.hpp"
 #include "deadlock/round_reports.hpp"
+#include "deadlock/survivor_search.hpp"
 
 namespace interlock::deadlock {
 
@@ -37,7 +38,7 @@ class RoundAnalysis {
   void find_locks_on_cycles();
   const WaitTable& get_table() const { return table_; }
   bool has_cycle() const { return !components_.empty(); }
-  // The chained transactions that wait for a cycle, directly or not, and are on none.
+  // The most chained transactions that wait for one deadlock, directly or not, and are on no cycle.
   std::uint32_t get_chained_count() const { return chained_count_; }
   const LocksByNode& get_locks_on_cycles() const { return locks_on_cycles_; }
   // Those of them that are queued requests.
@@ -47,14 +48,20 @@ class RoundAnalysis {
   void add_confirmation(NodeId node, ConfirmationReport report);
   void discard_confirmations(NodeId node) { confirmations_[node].clear(); }
   void exclude_lock(std::uint32_t lock_index) { table_.exclude_lock(lock_index); }
+  void raise_survival_time(Vertex request, WallTime time) {
+    table_.raise_survival_time(request, time);
+  }
 
   // Job: selects the victims among the locks that are confirmed and not excluded.
   void select_victims();
   // Includes the victims that the plan has dropped since.
   const LocksByNode& get_victims() const { return victims_; }
+  const std::vector<Survivor>& get_survivors() const { return survivors_; }
   CancelPlan& get_plan() { return plan_; }
   // The cycles of up to kMaxRecentDeadlockCount victims.
   std::vector<VictimCycle>& get_victim_cycles() { return victim_cycles_; }
+  // One for each deadlock with a victim and kThrashingChainedCount. None has its round_duration.
+  std::vector<ThrashingNotice>& get_thrashing_notices() { return thrashing_notices_; }
 
  private:
   struct LockText {
@@ -73,7 +80,9 @@ class RoundAnalysis {
 
   void fill_table();
   void find_components();
-  std::uint32_t count_chained_transactions() const;
+  void count_chained_transactions();
+  void describe_thrashing_deadlocks(const VertexList& victims, std::span<const Cycle> cycles,
+                                    const HugePageVector<LockText>& texts);
   HugePageVector<LockText> read_confirmations() const;
   // Returns whether any lock on a cycle is excluded, or has lost a request or a mode.
   bool exclude_unconfirmed_locks(const HugePageVector<LockText>& texts);
@@ -84,6 +93,9 @@ class RoundAnalysis {
   PartEntries entries_;
   const std::size_t entry_count_ = entries_.waits.size() + entries_.holds.size();
   std::uint32_t chained_count_ = 0;
+  // The requests of each component with kThrashingChainedCount, and its chained transactions.
+  std::vector<std::pair<VertexList, std::uint32_t>> thrashing_components_;
+  std::vector<ThrashingNotice> thrashing_notices_;
   WaitTable table_;
   std::unique_ptr<GraphState> graph_state_;
   std::vector<VertexList> components_;
@@ -92,6 +104,7 @@ class RoundAnalysis {
   std::array<std::vector<ConfirmationReport>, kMaxNodeCount> confirmations_;
   CancelPlan plan_;
   LocksByNode victims_;
+  std::vector<Survivor> survivors_;
   std::vector<VictimCycle> victim_cycles_;
 };
 

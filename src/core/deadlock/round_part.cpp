@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace interlock::deadlock {
+namespace {
+
+constexpr std::uint64_t kSurvivorStepCount = 2;  // Of one search in the SurvivorTable.
+
+}  // namespace
 
 RoundPart::RoundPart(RoundState& round, RoundId id, SharedAnalysis analysis)
     : RoundTask(round, id), analysis_(std::move(analysis)) {
@@ -21,6 +26,7 @@ Task RoundPart::resolve_cycles() {
   has_cycle_ = analysis_->has_cycle();
   if (has_cycle_) {
     co_await confirm_locks();
+    co_await mark_survivors();
     co_await run_analysis(&RoundAnalysis::select_victims);
     co_await cancel_victims();
   }
@@ -77,10 +83,37 @@ void RoundPart::receive_report(MonotonicTime now, NodeId sender, ConfirmationRep
   }
 }
 
+Task RoundPart::mark_survivors() {
+  if (context_.survivors.is_empty()) {
+    co_return;
+  }
+  for (const Vertex request : analysis_->get_requests_on_cycles()) {
+    analysis_->raise_survival_time(request, context_.survivors.find_survival_time(
+                                                analysis_->get_table().get_locks()[request]));
+    co_await runner_.count_steps(kSurvivorStepCount);
+  }
+}
+
+// Covers the cancels that were acknowledged after mark_survivors(). VictimRegistry has covered the
+// unacknowledged ones.
+Task RoundPart::drop_new_survivors() {
+  for (const auto& victims : analysis_->get_victims()) {
+    for (const Vertex victim : victims) {
+      if (const ReportedLock& lock = analysis_->get_table().get_locks()[victim];
+          context_.survivors.find_survival_time(lock) > lock.survival_time) {
+        analysis_->get_plan().drop_victim(victim);
+      }
+      co_await runner_.count_steps(kSurvivorStepCount);
+    }
+  }
+}
+
 Task RoundPart::cancel_victims() {
   has_selected_victims_ = true;
   analysis_->get_plan().acknowledge_cancels(~round_.participants);
   co_await context_.victims.register_victims(runner_, analysis_, observer_);
+  co_await drop_new_survivors();
+  cancel_start_time_ = round_.progress_time;
   co_await send_chunks(analysis_->get_victims(), &RoundPart::send_cancel_command);
   co_await wait_for_reports();
   co_await context_.victims.finish_cancels(runner_, analysis_, context_.latest_round_number);
@@ -102,6 +135,9 @@ void RoundPart::receive_report(MonotonicTime now, NodeId sender, const CancelRep
   if (!accept_report(now, sender, CancelReport::kType, true)) {
     return;
   }
+  if (const WallTime time = report.cancel_time.value; time != WallTime()) {
+    cancel_times_[sender] = context_.convert_member_time(time, cancel_start_time_, now);
+  }
   uncancelled_count_ += report.uncancelled_victims.size();
   const WaitTable& table = analysis_->get_table();
   for (const LockVersion lock : report.uncancelled_victims) {
@@ -111,12 +147,25 @@ void RoundPart::receive_report(MonotonicTime now, NodeId sender, const CancelRep
   }
   if (++cancel_report_counts_[sender] * kMaxChunkSize >= analysis_->get_victims()[sender].size()) {
     analysis_->get_plan().acknowledge_cancels(get_node_bit(sender));
+    record_survivors(now, sender);
     record_deadlocks(now, sender);
   }
 }
 
+void RoundPart::record_survivors(MonotonicTime now, NodeId victim_node) {
+  if (cancel_times_[victim_node] == WallTime()) {
+    return;  // It has cancelled none, or the protocol version is below 9.
+  }
+  const HugePageVector<ReportedLock>& locks = analysis_->get_table().get_locks();
+  for (const auto [request, victim] : analysis_->get_survivors()) {
+    if (locks[victim].node == victim_node && analysis_->get_plan().is_victim(victim)) {
+      context_.survivors.add_survivor(now, locks[request], cancel_times_[victim_node]);
+    }
+  }
+}
+
 void RoundPart::record_deadlocks(MonotonicTime now, NodeId victim_node) {
-  const WallTime time(now.time_since_epoch() + context_.config.wall_clock_offset);
+  const WallTime time = context_.get_wall_time(now);
   for (VictimCycle& cycle : analysis_->get_victim_cycles()) {
     if (analysis_->get_table().get_locks()[cycle.victim_index].node == victim_node &&
         analysis_->get_plan().is_victim(cycle.victim_index)) {

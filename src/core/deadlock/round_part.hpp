@@ -20,6 +20,9 @@ class RoundPart : public RoundTask {
   bool has_cycle() const { return has_cycle_; }
   bool has_cancelled_victim() const { return uncancelled_count_ < sent_victim_count_; }
   std::uint32_t get_chained_count() const { return analysis_->get_chained_count(); }
+  std::vector<ThrashingNotice>& get_thrashing_notices() {
+    return analysis_->get_thrashing_notices();
+  }
   SharedAnalysis take_analysis() { return std::move(analysis_); }
 
  private:
@@ -29,16 +32,21 @@ class RoundPart : public RoundTask {
   Task resolve_cycles();
   Task run_analysis(void (RoundAnalysis::*job)());
   Task confirm_locks();
+  Task mark_survivors();
   Task cancel_victims();
+  Task drop_new_survivors();
   // Sends one chunk to each node in turn.
   Task send_chunks(const LocksByNode& locks, ChunkSender send_chunk);
   void send_confirmation_query(NodeId node, LockSpan locks);
   void send_cancel_command(NodeId node, LockSpan victims);
+  void record_survivors(MonotonicTime now, NodeId victim_node);
   void record_deadlocks(MonotonicTime now, NodeId victim_node);
 
   SharedAnalysis analysis_;
   VictimRegistry::Observer observer_;
   std::array<std::uint32_t, kMaxNodeCount> cancel_report_counts_{};
+  MonotonicTime cancel_start_time_;
+  std::array<WallTime, kMaxNodeCount> cancel_times_{};  // The latest of each node, or 0.
   std::size_t sent_victim_count_ = 0;
   std::size_t uncancelled_count_ = 0;
   bool has_cycle_ = false;

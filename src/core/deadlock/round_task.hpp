@@ -7,7 +7,9 @@
 #include "deadlock/confirmation_cache.hpp"
 #include "deadlock/detector_config.hpp"
 #include "deadlock/round_pacer.hpp"
+#include "deadlock/survivor_table.hpp"
 #include "deadlock/victim_registry.hpp"
+#include "protocol/lockspace_table.hpp"
 #include "protocol/outbox.hpp"
 
 namespace interlock::deadlock {
@@ -17,10 +19,22 @@ struct RoundContext {
   Outbox& outbox;
   std::deque<DeadlockReport>& recent_deadlocks;
   const DetectorConfig& config;
+  const LockspaceTable& lockspaces;
   VictimRegistry victims;
+  SurvivorTable survivors;
   std::uint32_t latest_round_number = 0;
   NodeMask nodes_in_term = 0;  // The members that have sent a message in this term.
   NodeMask slow_nodes = 0;     // The members whose latest answer to a WaitQuery was or is late.
+
+  WallTime get_wall_time(MonotonicTime time) const {
+    return WallTime(time.time_since_epoch() + config.wall_clock_offset);
+  }
+  // A member read `time` from its clock between a query at `query_time` and its answer at `now`.
+  // Returns the nearest time of the resolver's clock in that interval. So whatever the offset of
+  // the clocks, the error is at most one round trip.
+  WallTime convert_member_time(WallTime time, MonotonicTime query_time, MonotonicTime now) const {
+    return std::clamp(time, get_wall_time(query_time), get_wall_time(now));
+  }
 
   // Freeing a large RoundReports or RoundAnalysis takes milliseconds, so a job does it.
   template <typename Data>

@@ -16,12 +16,12 @@ namespace interlock::deadlock {
 // deadlock is a sign of thrashing if at least this many chained transactions wait for it.
 inline constexpr std::uint32_t kThrashingChainedCount = 32;
 
-// Resolver to every participant, after a round that has broken such a deadlock.
+// Resolver to every participant, for each lockspace in which a round has broken such a deadlock.
 struct ThrashingNotice {
   static constexpr MessageType kType = kFirstDeadlockMessageType + 17;
   Duration round_duration{};
   std::uint32_t chained_count = 0;
-  // These describe one cycle of the round, and the request that was its victim.
+  // These describe one cycle of that deadlock, and the request that was its victim.
   std::uint32_t request_count = 0;
   TransactionId transaction;
   std::string label;

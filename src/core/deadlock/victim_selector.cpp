@@ -20,7 +20,7 @@ constexpr std::uint32_t kMinChainReduction = 32;
 constexpr std::uint32_t kMinLargeLockCount = 64;
 constexpr std::size_t kMaxChainCandidateCount = 32;
 
-bool is_cheaper(const TransactionEntry& left, const TransactionEntry& right) {
+bool is_cheaper(const ReportedTransaction& left, const ReportedTransaction& right) {
   // The last two elements are exchanged between the tuples, so the higher value is cheaper.
   return std::tie(left.victim_cost, left.lock_count, right.first_request_time, right.id) <
          std::tie(right.victim_cost, right.lock_count, left.first_request_time, left.id);
@@ -50,9 +50,10 @@ Selection VictimSelector::select_victims(std::vector<VertexList> components) {
   victims.insert(victims.end(), other_victims.begin(), other_victims.end());
 
   for (const VertexList& component : bulk_components) {
+    append_survivors(graph_, search_, component, {}, survivors_);
     trace_some_cycles(component);
   }
-  return {std::move(victims), std::move(cycles_)};
+  return {std::move(victims), std::move(cycles_), std::move(survivors_)};
 }
 
 // Returns the requests of `cycle`, the preferred victim first.
@@ -74,8 +75,8 @@ VertexList VictimSelector::rank_requests(const VertexList& cycle) const {
     return lock.held_mode && lock.sequence > first_conversion_sequences.at(lock.resource_index);
   };
   std::sort(requests.begin(), requests.end(), [&](Vertex first, Vertex second) {
-    const TransactionEntry& left = graph_.get_transaction(first);
-    const TransactionEntry& right = graph_.get_transaction(second);
+    const ReportedTransaction& left = graph_.get_transaction(first);
+    const ReportedTransaction& right = graph_.get_transaction(second);
     if (left.victim_cost == right.victim_cost &&
         is_later_converter(first) != is_later_converter(second)) {
       return is_later_converter(first);
@@ -104,6 +105,7 @@ bool VictimSelector::select_common_request(const VertexList& component) {
     return false;
   }
   search_.set_removed(cycle.front(), true);
+  append_survivors(graph_, search_, component, cycle, survivors_);
   cycles_.push_back(std::move(cycle));
   return true;
 }
@@ -142,7 +144,7 @@ Vertex VictimSelector::select_shortest_chain(const VertexList& component,
   max_length -= std::min(max_length, kMinChainReduction);
   for (const Vertex request :
        candidates.first(std::min(candidates.size(), kMaxChainCandidateCount)).subspan(1)) {
-    const TransactionEntry& transaction = graph_.get_transaction(request);
+    const ReportedTransaction& transaction = graph_.get_transaction(request);
     if (transaction.victim_cost == graph_.get_transaction(victim).victim_cost &&
         transaction.lock_count < kMinLargeLockCount) {
       if (const std::uint32_t length =
@@ -261,7 +263,7 @@ void VictimSelector::replace_bulk_victims(const std::vector<VertexList>& compone
 // Returns the requests of `components` in the order of BulkSelector::select_victims().
 VertexList VictimSelector::order_requests(const std::vector<VertexList>& components) const {
   struct Transaction {
-    const TransactionEntry* summary = nullptr;
+    const ReportedTransaction* summary = nullptr;
     std::uint32_t converter_rank = 0;  // Rises in queue order from 1, for later converters.
     Vertex last_request = kNoIndex;
   };

@@ -2,7 +2,7 @@
 //
 // Invariant: each victim breaks a cycle that no other victim breaks, and that has no lower victim
 // cost. The victims break every cycle, except some that depend on the requested mode of another
-// request.
+// request. The costs are those of the WaitTable, in which a spared transaction has the highest.
 //
 // A strongly connected component loses one request if one lies on all its cycles.
 // Other components are left to BulkSelector. Both prefer the lowest victim cost, then
@@ -14,6 +14,7 @@
 
 #include <vector>
 
+#include "deadlock/survivor_search.hpp"
 #include "deadlock/wait_chain_lengths.hpp"
 
 namespace interlock::deadlock {
@@ -22,6 +23,7 @@ struct Selection {
   VertexList victims;
   // Each begins with its victim. Only some of BulkSelector's victims have one: it costs a search.
   std::vector<Cycle> cycles;
+  std::vector<Survivor> survivors;
 };
 
 class VictimSelector {
@@ -55,6 +57,7 @@ class VictimSelector {
   std::uint64_t last_step_ = UINT64_MAX;  // Of trace_some_cycles().
   std::uint64_t bulk_step_count_ = 0;
   std::vector<Cycle> cycles_;
+  std::vector<Survivor> survivors_;
 };
 
 }  // namespace interlock::deadlock

@@ -62,8 +62,8 @@ class WaitForGraph {
   const ReportedLock& get_lock(Vertex vertex) const {
     return table_.get_locks()[is_request(vertex) ? vertex : vertices_[vertex].lock_index];
   }
-  const TransactionEntry& get_transaction(Vertex vertex) const {
-    return table_.get_transactions()[get_lock(vertex).transaction_index].summary;
+  const ReportedTransaction& get_transaction(Vertex vertex) const {
+    return table_.get_transactions()[get_lock(vertex).transaction_index];
   }
   // Calls visit(blocker) with the first vertex of each list that `request` leads to.
   template <typename Visitor>

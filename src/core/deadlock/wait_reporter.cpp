@@ -115,7 +115,7 @@ void WaitReporter::request_round(MonotonicTime now) {
 
 void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   context_.election.monitor_resolver(now);
-  context_.confirmations.expire_queries(query);
+  context_.confirmations.expire_queries(now, query);
   if (query.is_complete) {
     pacer_.begin_round(now, query.is_paced);
     cancel_count_ = 0;
@@ -190,8 +190,7 @@ Task WaitReporter::visit_locks(SliceRunner& runner, LockSet set, LockVisitor vis
 template <typename Record>
 LockEntry WaitReporter::make_entry(RoundId round, const Record& record) const {
   const TransactionSummary& transaction = record.transaction;
-  const WallTime first_request_time(transaction.first_request_time.time_since_epoch() +
-                                    context_.wall_clock_offset);
+  const WallTime first_request_time = get_wall_time(transaction.first_request_time);
   return {record.lock,
           {transaction.id, transaction.victim_cost, transaction.lock_count, first_request_time,
            transaction.part_index},
@@ -205,6 +204,10 @@ template <typename Report>
 void WaitReporter::send_chunk(Report& report, bool is_last) {
   if (is_last || count_elements(report) >= kMaxChunkSize) {
     report.is_last = is_last;
+    if constexpr (std::is_same_v<Report, WaitReport>) {
+      report.send_time = {context_.outbox.get_protocol_version() >= 9 ? get_wall_time(work_time_)
+                                                                      : WallTime()};
+    }
     context_.outbox.send(resolver_, report);
     report.entries.clear();
     if constexpr (std::is_same_v<Report, WaitReport>) {
@@ -221,8 +224,13 @@ void WaitReporter::append_wait(WaitReport& report, const WaitRecord& wait) {
                             wait.first_waiter_sequence, wait.is_leaf});
   if (context_.outbox.get_protocol_version() >= 9) {
     WaitEntry& entry = report.entries.back();
-    entry.queued_time = {
-        WallTime(wait.queued_time.time_since_epoch() + context_.wall_clock_offset)};
+    entry.queued_time = {get_wall_time(wait.queued_time)};
+    entry.dispatch_time = {get_wall_time(wait.dispatch_time)};
+    // The SurvivorTable of an earlier term is lost, but each survivor was confirmed in that term.
+    if (wait.first_confirmation_time <= start_time_) {
+      entry.survival_time = {
+          get_wall_time(std::min(work_time_, context_.confirmations.get_earlier_term_end_time()))};
+    }
     entry.has_several_blockers = {wait.has_several_blockers};
   }
   send_chunk(report, false);
@@ -425,6 +433,7 @@ void WaitReporter::append_confirmation(const LockCheck& check, ConfirmationRepor
       check.must_be_queued ? context_.source.find_wait(check.lock.lock) : std::nullopt;
   if (record && record->lock.version == check.lock.version) {
     append_text(*record);
+    context_.source.record_confirmation(work_time_, check.lock.lock);
   } else if (const std::optional<HoldRecord> hold = context_.source.find_hold_since(check.lock)) {
     append_text(*hold);
     entry.held_mode = hold->held_mode;
@@ -443,6 +452,8 @@ Task WaitReporter::cancel_victims(SliceRunner& runner, CancelCommand command) {
     if (context_.confirmations.is_needed_by_earlier_term(victim, command.nodes_in_term) ||
         !context_.source.cancel_victim(victim)) {
       report.uncancelled_victims.push_back(victim);
+    } else if (context_.outbox.get_protocol_version() >= 9) {
+      report.cancel_time = {get_wall_time(work_time_)};
     }
     co_await runner.count_steps(kCancelStepCount);
     if (!is_focused && try_delay_next_cancel()) {

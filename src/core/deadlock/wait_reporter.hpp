@@ -36,7 +36,7 @@ struct ReporterContext {
 class WaitReporter {
  public:
   WaitReporter(const ReporterContext& context, MonotonicTime now)
-      : context_(context), earliest_request_time_(now), work_time_(now) {}
+      : context_(context), start_time_(now), earliest_request_time_(now), work_time_(now) {}
 
   const Term& get_term() const { return context_.term; }
   // Requests a round even if no local edge has changed.
@@ -65,6 +65,9 @@ class WaitReporter {
   using LockVisitor = std::function<void(LockId)>;
 
   MonotonicTime get_request_time() const;
+  WallTime get_wall_time(MonotonicTime time) const {
+    return WallTime(time.time_since_epoch() + context_.wall_clock_offset);
+  }
   // Uses the queue of the focused round instead if that is `round`.
   SliceRunner& add_task(MonotonicTime now, RoundId round, QueueIndex index = kMainQueue);
   void run_slice(MonotonicTime now, TaskQueue& queue);
@@ -91,6 +94,7 @@ class WaitReporter {
 
   ReporterContext context_;
   const NodeId resolver_ = get_node(context_.term.resolver);
+  const MonotonicTime start_time_;  // Of the term on this member.
   // The edge change count that a round is certain to cover. Empty if a request is due.
   std::optional<std::uint64_t> covered_change_count_;
   bool has_cluster_waits_ = false;

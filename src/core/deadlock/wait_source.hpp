@@ -60,6 +60,8 @@ struct WaitRecord {
   // More than one holder may have blocked it when it was queued. Each is reported only after its
   // blocking notice, so a round can see some of the cycles that the request has closed.
   bool has_several_blockers = false;
+  MonotonicTime dispatch_time;                     // No master can have queued it earlier.
+  MonotonicTime first_confirmation_time = kNever;  // See WaitSource::record_confirmation().
 };
 
 // A held lock whose mode conflicts with one of its blocking notices. Every lock that blocks a
@@ -119,6 +121,8 @@ class WaitSource {
   // transaction, since it had `lock.version`.
   virtual std::optional<HoldRecord> find_hold_since(LockVersion lock) const = 0;
 
+  // A round has confirmed the request of `lock`, for which find_wait() has just returned a record.
+  virtual void record_confirmation(MonotonicTime now, LockId lock) = 0;
   // Ends the request with StatusCode::deadlock if the lock is unchanged. Returns whether it was.
   virtual bool cancel_victim(LockVersion lock) = 0;
   virtual void handle_thrashing_notice(deadlock::ThrashingNotice notice) = 0;

@@ -24,7 +24,9 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   const auto [transaction, is_new_transaction] =
       transaction_indexes_.try_emplace({id.origin, id.sequence}, transactions_.size());
   if (is_new_transaction) {
-    transactions_.push_back({entry.lock.transaction, node});
+    const TransactionEntry& part = entry.lock.transaction;
+    transactions_.push_back(
+        {id, part.victim_cost, part.first_request_time, part.lock_count, part.part_index, node});
   }
   add_part(node, entry.lock.transaction, transaction->second);
   const auto [resource, is_new_resource] =
@@ -38,6 +40,8 @@ void WaitTable::add_wait(NodeId node, const WaitEntry& entry) {
   lock.sequence = entry.sequence;
   lock.has_several_blockers = entry.has_several_blockers.value;
   lock.queued_time = entry.queued_time.value;
+  lock.dispatch_time = entry.dispatch_time.value;
+  lock.survival_time = entry.survival_time.value.value_or(WallTime());
   ++wait_count_;
   if (lock.held_mode) {
     std::uint64_t& sequence = resources_[lock.resource_index].first_waiter_sequence;
@@ -79,14 +83,14 @@ std::uint32_t WaitTable::find_wait(const ReportedLock& lock) const {
 
 void WaitTable::add_part(NodeId node, const TransactionEntry& part,
                          std::uint32_t transaction_index) {
-  auto& [summary, first_node] = transactions_[transaction_index];
-  if (node == first_node && part.part_index == summary.part_index) {
+  ReportedTransaction& summary = transactions_[transaction_index];
+  if (node == summary.first_node && part.part_index == summary.first_part_index) {
     return;
   }
   NodeMask& nodes = part_nodes_[{transaction_index, part.part_index}];
   if ((nodes & get_node_bit(node)) == 0) {
     nodes |= get_node_bit(node);
-    summary.victim_cost = std::max(summary.victim_cost, part.victim_cost);
+    summary.victim_cost = std::max<std::uint64_t>(summary.victim_cost, part.victim_cost);
     summary.lock_count += part.lock_count;
     summary.first_request_time = std::min(summary.first_request_time, part.first_request_time);
   }

@@ -25,6 +25,9 @@ struct ReportedLock {
   std::uint32_t range_index = 0;      // 0 for a plain lock.
   std::uint64_t sequence = 0;         // Only for a wait.
   WallTime queued_time;               // Only for a wait.
+  WallTime dispatch_time;             // Only for a wait.
+  // The latest cancel of another request on a cycle with this one, or 0. See SurvivorTable.
+  WallTime survival_time;
 };
 
 struct ReportedRange {
@@ -37,8 +40,12 @@ struct ReportedRange {
 
 // Combines the reported parts: the highest cost, the sum of locks and the earliest first request.
 struct ReportedTransaction {
-  TransactionEntry summary;
-  NodeId first_node = 0;  // Of the part summary.part_index.
+  TransactionId id;
+  std::uint64_t victim_cost = 0;  // See WaitTable::spare_transaction().
+  WallTime first_request_time;
+  std::uint32_t lock_count = 0;
+  std::uint32_t first_part_index = 0;
+  NodeId first_node = 0;  // Of that part.
 };
 
 struct ReportedResource {
@@ -56,6 +63,13 @@ class WaitTable {
   // transaction counts: the requests that it blocks may be omitted leaf waits.
   void add_hold(NodeId node, const LockEntry& entry);
   void exclude_lock(std::uint32_t index) { locks_[index].is_excluded = true; }
+  void raise_survival_time(std::uint32_t index, WallTime time) {
+    locks_[index].survival_time = std::max(locks_[index].survival_time, time);
+  }
+  // Raises the victim cost of transaction `index` above that of each one that is not spared.
+  void spare_transaction(std::uint32_t index) {
+    transactions_[index].victim_cost |= std::uint64_t{1} << 32;
+  }
   // Removes the lock's request, and limits its held mode to `mode`. That adds no edge to the
   // wait-for graph. Returns whether the lock has changed.
   bool reduce_to_hold(std::uint32_t index, Mode mode);

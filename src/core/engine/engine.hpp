@@ -275,6 +275,7 @@ class Engine {
   // Of any lockspace that has one.
   const std::optional<ThrashingPeriod>& get_thrashing_period() const;
   const std::deque<DeadlockReport>& get_recent_deadlocks() const;
+  const deadlock::Term& get_resolver_term() const;
 
  private:
   class Components;

@@ -93,6 +93,9 @@ void AnswerHandler::handle_queued(MemberId sender, const QueuedMessage& message)
     throw ProtocolError("a queued request has sequence=0");
   }
   RequestRecord& request = table_.get_request(lock);
+  if (request.has_resumed_successor) [[unlikely]] {
+    return completer_.fail_request(lock, StatusCode::retryable);  // See RequestSequences.
+  }
   request.is_queued_event_pending |= request.sequence == 0;
   if (!message.is_provisional || are_departures_expired_) {
     completer_.report_queued(lock);

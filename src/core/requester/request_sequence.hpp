@@ -11,6 +11,10 @@ namespace interlock {
 // lock has at most a reservation, which any conflicting request recalls. So a sequence waits for a
 // name only while it holds no later one, and sequences in one order of names form no cycle.
 //
+// A persistent grant resumes the successor before its delivery, and can still become void. Such a
+// request must not wait again: it is on no cycle, and fails as retryable if its new master queues
+// it.
+//
 // Each request knows only its successor. Bookkeeping only: Requester dispatches the successors.
 class RequestSequences {
  public:
@@ -22,6 +26,7 @@ class RequestSequences {
   // The successor of `request`, if it has one, becomes due.
   void record_outcome(RequestRecord& request, bool is_granted) {
     if (request.successor != LockId::none) [[unlikely]] {
+      request.has_resumed_successor = is_granted;
       add_due_request({std::exchange(request.successor, LockId::none), is_granted});
     }
   }

@@ -14,7 +14,8 @@ namespace interlock {
   } else {
     table_.get_request(predecessor).successor = table_.get_lock_id(lock);
     try_reserve_lock(lock);
-    if (table_.get_request(predecessor).publication_number != 0) {
+    if (table_.has_request(predecessor, RequestState::undelivered) &&
+        table_.get_request(predecessor).publication_number != 0) {
       sequences_.record_outcome(table_.get_request(predecessor), true);
     }
   }

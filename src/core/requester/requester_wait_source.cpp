@@ -106,7 +106,8 @@ bool RequesterWaitSource::try_list_part_waits(LockId lock, std::vector<LockId>& 
 std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
   const PoolIndex lock = find_live_lock(id);
   if (lock == 0 || table_.is_cancelled(lock) ||
-      !(table_.has_request(lock, RequestState::queued) ||
+      !((table_.has_request(lock, RequestState::queued) &&
+         !table_.get_request(lock).has_resumed_successor) ||
         (table_.has_final_grant(lock) &&
          index_.get_non_leaf_waits().contains(table_[lock].request)))) {
     return std::nullopt;
@@ -126,7 +127,9 @@ std::optional<WaitRecord> RequesterWaitSource::find_wait(LockId id) const {
                     .queued_time = request.queued_time,
                     .is_leaf = index_.get_leaf_waits().contains(record.request),
                     .range = table_.get_range(lock),
-                    .has_several_blockers = request.has_several_blockers};
+                    .has_several_blockers = request.has_several_blockers,
+                    .dispatch_time = request.dispatch_time,
+                    .first_confirmation_time = request.first_confirmation_time};
 }
 
 void RequesterWaitSource::list_blocking_locks(TransactionId transaction,
@@ -181,6 +184,11 @@ TransactionSummary RequesterWaitSource::summarize_part(PoolIndex lock) const {
   TransactionSummary summary = table_.summarize_transaction(lock);
   summary.part_index = table_[lock].transaction;
   return summary;
+}
+
+void RequesterWaitSource::record_confirmation(MonotonicTime now, LockId lock) {
+  MonotonicTime& time = table_.get_request(table_.find_lock(lock)).first_confirmation_time;
+  time = std::min(time, now);
 }
 
 bool RequesterWaitSource::cancel_victim(LockVersion victim) {

@@ -29,6 +29,7 @@ class RequesterWaitSource final : public WaitSource {
   void list_blocking_locks(TransactionId transaction, std::vector<LockId>& locks) const override;
   std::optional<HoldRecord> find_hold(LockId id) const override;
   std::optional<HoldRecord> find_hold_since(LockVersion lock) const override;
+  void record_confirmation(MonotonicTime now, LockId lock) override;
   bool cancel_victim(LockVersion lock) override;
   void handle_thrashing_notice(deadlock::ThrashingNotice notice) override {
     admissions_[context_.view.lockspaces.get_lockspace(notice.name)].record_notice(

@@ -1,5 +1,5 @@
 # case: DL-100
-# case: DL-107 --costs @race @exclusive
+# case: DL-107 --costs @exclusive
 """A cycle loses two requests, because a round runs between the blocking notices of one request.
 
 Two sessions hold `table` in CW, and each waits for a catalog row that the DDL transaction holds.

@@ -1,4 +1,4 @@
-# case: DL-104 @race
+# case: DL-104
 """Thrashing in one lockspace begins a thrashing period in another.
 
 The lockspace `batch` has deadlocks with 40 chained transactions behind them. The lockspace

@@ -1,4 +1,4 @@
-# case: LOCK-17 @race
+# case: LOCK-17
 """Two persistent acquire_all() calls must not deadlock when the master of their first name crashes.
 
 Node 2 is drained, and has a round trip of 0.4 s to the keeper, which stands for a slow write of the

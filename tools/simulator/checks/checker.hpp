@@ -61,7 +61,8 @@ std::unique_ptr<Checker> make_notice_checker(const Model& model);
 std::unique_ptr<Checker> make_value_checker(const Model& model);
 // The fencing tokens of a resource rise with each new lock and up-conversion in PW or EX.
 std::unique_ptr<Checker> make_token_checker(const Model& model);
-// Each victim breaks a real cycle of its own, and no cycle lasts 2 s.
+// Each victim breaks a real cycle of its own, no avoidable later victim makes it redundant, and no
+// cycle lasts 2 s.
 std::unique_ptr<Checker> make_deadlock_checker(const Model& model);
 
 // Returns elements[index], and extends `elements` to include it.

@@ -1,3 +1,4 @@
+#include <functional>
 #include <set>
 
 #include "base/check.hpp"
@@ -8,6 +9,7 @@ namespace interlock::simulator {
 namespace {
 
 constexpr Duration kMaxCycleDuration = 2s;
+constexpr Duration kMaxSurvivorAge = 9s;  // Below deadlock::kSurvivorLifetime, on any clock.
 
 class DeadlockChecker : public Checker {
  public:
@@ -37,6 +39,10 @@ class DeadlockChecker : public Checker {
     }
   }
 
+  void handle_queued(const Lock&, const Request& request) override {
+    queued_times_.try_emplace(request.submitted.step, model_.now.time);
+  }
+
   void handle_grant(const Lock&, const Request& request) override {
     cycle_states_.erase(request.submitted.step);
   }
@@ -44,6 +50,7 @@ class DeadlockChecker : public Checker {
   void handle_failure(const Lock& lock, const Request& request, StatusCode status) override {
     if (status == StatusCode::deadlock && lock.owner->is_live()) {
       check_victim(lock, cycle_states_[request.submitted.step]);
+      check_earlier_victims(lock, request);
       victims_.insert(request.submitted.step);
       check_simultaneous_victims(lock, request);
     }
@@ -144,6 +151,98 @@ class DeadlockChecker : public Checker {
     });
   }
 
+  static VertexMask select_requests(const WaitGraph& graph, const std::set<Step>& requests) {
+    VertexMask vertices;
+    for (std::size_t index = 0; index < graph.vertices.size(); ++index) {
+      vertices[index] = requests.contains(graph.vertices[index].request_step);
+    }
+    return vertices;
+  }
+
+  // Whether each cycle of `victim` contained `request`.
+  static bool is_on_all_cycles(const Victim& victim, Step request) {
+    return std::ranges::none_of(victim.states, [request](const CycleState& state) {
+      return state.graph->is_on_cycle(state.vertex, select_requests(*state.graph, {request}));
+    });
+  }
+
+  // Whether the request of `state` is on a cycle that may have closed after `time`, or that has
+  // only transactions with a possible survivor.
+  bool may_need_second_victim(const CycleState& state, TrueTime time) const {
+    const WaitGraph& graph = *state.graph;
+    const VertexMask component = graph.find_component(state.vertex);
+    VertexMask survivors = select_requests(graph, possible_survivors_);
+    for (std::size_t index = 0; index < graph.vertices.size(); ++index) {
+      const WaitGraph::Vertex& vertex = graph.vertices[index];
+      const auto found = queued_times_.find(vertex.request_step);
+      const TrueTime queued_time = found != queued_times_.end() ? found->second : kEndOfTime;
+      if (component[index] && queued_time >= time) {
+        return true;
+      }
+      if (queued_time <= vertex.lock->owner->term_start_time) {
+        survivors.set(index);
+      }
+    }
+    VertexMask unspared;
+    for (const auto& [transaction, vertices] : graph.transaction_vertices) {
+      unspared |= (vertices & survivors).none() ? vertices : VertexMask();
+    }
+    return graph.is_on_cycle(state.vertex, unspared);
+  }
+
+  void add_possible_survivors(const CycleState& state) {
+    const VertexMask component = state.graph->find_component(state.vertex);
+    for (std::size_t index = 0; index < state.graph->vertices.size(); ++index) {
+      if (component[index]) {
+        possible_survivors_.insert(state.graph->vertices[index].request_step);
+      }
+    }
+  }
+
+  // Returns an earlier victim that `request` has made redundant without need, or null.
+  const Victim* find_redundant_victim(const Request& request) {
+    const std::vector<CycleState>& states = cycle_states_[request.submitted.step];
+    const Duration elapsed_time = model_.now.time - TrueTime();
+    const Duration clock_tolerance =
+        4 * (model_.get_max_true_duration(elapsed_time) - elapsed_time);
+    // The latest is first: a second victim that may be needed after it may be so after the others.
+    for (auto victim = earlier_victims_.rbegin();
+         victim != earlier_victims_.rend() && victim->time >= model_.now.time - kMaxSurvivorAge;
+         ++victim) {
+      if (std::any_of(states.rbegin(), states.rend(), [&](const CycleState& state) {
+            return may_need_second_victim(state, victim->time - clock_tolerance);
+          })) {
+        break;
+      }
+      if (victim->owner->is_live() && is_on_all_cycles(*victim, request.submitted.step)) {
+        return &*victim;
+      }
+    }
+    return nullptr;
+  }
+
+  // A request that has survived a cycle is no victim of a cycle that existed by then, unless each
+  // transaction on that one has a survivor. That needs protocol version 9.
+  void check_earlier_victims(const Lock& lock, const Request& request) {
+    // An attachment gives a request a new version, under which it is no survivor.
+    if (lock.held_since.step <= request.submitted.step && find_redundant_victim(request)) {
+      // The survivors of all states are costly to find, so only those of the last ones are known.
+      for (const Victim& victim : earlier_victims_) {
+        std::ranges::for_each(victim.states,
+                              std::bind_front(&DeadlockChecker::add_possible_survivors, this));
+      }
+      if (const Victim* const victim = find_redundant_victim(request)) {
+        throw Violation("deadlock", "the victim {} is the second on each cycle of {}",
+                        format_lock(lock), victim->description);
+      }
+    }
+    const std::vector<CycleState>& states = cycle_states_[request.submitted.step];
+    add_possible_survivors(states.back());
+    if (lock.owner->protocol_version >= 9) {
+      earlier_victims_.push_back({lock.owner, model_.now.time, format_lock(lock), states});
+    }
+  }
+
   // Victims that one node cancels at one time were selected together, so none may make another
   // redundant. A later one may be needed for a cycle that has closed since.
   void check_simultaneous_victims(const Lock& lock, const Request& request) {
@@ -181,6 +280,9 @@ class DeadlockChecker : public Checker {
   std::shared_ptr<const WaitGraph> latest_graph_;
   std::map<Step, std::vector<CycleState>> cycle_states_;  // By pending request.
   std::set<Step> victims_;
+  std::set<Step> possible_survivors_;  // Each was in a strongly connected component with a victim.
+  std::map<Step, TrueTime> queued_times_;
+  std::vector<Victim> earlier_victims_;
   std::vector<Victim> simultaneous_victims_;   // The latest, all of one node and one time.
   std::map<Edge, TrueTime> edge_start_times_;  // Of the requests that can reach a cycle now.
 };

@@ -53,6 +53,12 @@ class History {
   void record_view(MemberId installer, std::uint32_t epoch, const std::vector<MemberId>& members);
   // `member` joined, was demoted or was promoted in `epoch`.
   void record_role(MemberId member, std::uint32_t epoch, bool is_demoted);
+  void record_protocol_version(MemberId member, std::uint32_t version) {
+    get_member(member).protocol_version = version;
+  }
+  void record_term_change(MemberId member) {
+    get_member(member).term_start_time = scheduler_.get_time();
+  }
   void record_eviction(MemberId member);
   void record_lease_lapse(MemberId member);
   void record_renewal(MemberId member);

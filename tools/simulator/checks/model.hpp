@@ -44,6 +44,8 @@ struct Member {
   std::uint32_t installed_epoch = 0;  // Of its own view.
   // By epoch: when a node first installed each of its demotions.
   std::map<std::uint32_t, TrueTime> demotion_times;
+  std::uint32_t protocol_version = 0;  // Of its own view.
+  TrueTime term_start_time{};          // Since then it has followed one deadlock resolver.
 
   bool is_live() const { return !has_exited && !is_evicted && !is_leaving; }
   bool is_serving() const { return !is_demoted && installed_epoch >= role_epoch; }

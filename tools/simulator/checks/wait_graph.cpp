@@ -88,7 +88,8 @@ VertexMask WaitGraph::find_deadlocked_vertices() const {
   });
 }
 
-bool WaitGraph::is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const {
+VertexMask WaitGraph::find_reachable_vertices(std::size_t vertex,
+                                              const VertexMask& excluded_vertices) const {
   VertexMask reached = vertices[vertex].successors & ~excluded_vertices;
   for (VertexMask previous; previous != reached;) {
     previous = reached;
@@ -98,7 +99,21 @@ bool WaitGraph::is_on_cycle(std::size_t vertex, const VertexMask& excluded_verti
       }
     }
   }
-  return reached[vertex];
+  return reached;
+}
+
+bool WaitGraph::is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const {
+  return find_reachable_vertices(vertex, excluded_vertices)[vertex];
+}
+
+VertexMask WaitGraph::find_component(std::size_t vertex) const {
+  VertexMask predecessors = VertexMask().set(vertex);
+  for (VertexMask previous; previous != predecessors;) {
+    previous = predecessors;
+    predecessors |= select_vertices(
+        *this, [&](const Vertex& other) { return (other.successors & previous).any(); });
+  }
+  return predecessors & find_reachable_vertices(vertex, 0);
 }
 
 WaitGraph build_wait_graph(const Model& model, const WaitScope& scope) {

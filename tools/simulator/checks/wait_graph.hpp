@@ -65,6 +65,11 @@ struct WaitGraph {
   // Returns the vertices from which a cycle can be reached.
   VertexMask find_deadlocked_vertices() const;
   bool is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const;
+  // Returns the strongly connected component of `vertex`, which is empty if that is on no cycle.
+  VertexMask find_component(std::size_t vertex) const;
+
+ private:
+  VertexMask find_reachable_vertices(std::size_t vertex, const VertexMask& excluded_vertices) const;
 };
 
 // The vertices are the requests that can wait, at most kVertexCapacity.

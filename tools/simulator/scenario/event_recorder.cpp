@@ -51,6 +51,7 @@ void EventRecorder::handle_end_of_events(NodeId node) {
   if (!engine.is_active()) {
     return;
   }
+  record_detector_state(node);
   const bool is_rebuilding = engine.get_rebuild_progress().phase != RebuildPhase::complete;
   const auto record_progress = [&](const LockDescription& description) {
     if (!is_rebuilding && !description.has_undelivered_grant) {
@@ -67,6 +68,16 @@ void EventRecorder::handle_end_of_events(NodeId node) {
   };
   for (std::optional<std::uint32_t> cursor = 0; cursor;) {
     cursor = engine.scan_pending_locks(*cursor, 64, std::cref(record_progress));
+  }
+}
+
+void EventRecorder::record_detector_state(NodeId node) {
+  const Engine& engine = cluster_.get_engine(node);
+  const MemberId member = cluster_.get_member(node);
+  history_.record_protocol_version(member, engine.get_membership().get_view().protocol_version);
+  if (const deadlock::Term& term = engine.get_resolver_term();
+      std::exchange(resolver_terms_[node], term) != term) {
+    history_.record_term_change(member);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "deadlock/messages.hpp"
 #include "simulator/scenario/client_records.hpp"
 
 namespace interlock::simulator {
@@ -26,6 +27,7 @@ class EventRecorder : private ClusterObserver {
   void handle_event(NodeId node, const EngineEvent& event) override;
   void handle_end_of_events(NodeId node) override;
   void handle_send(MemberId sender, MemberId receiver, std::string_view bytes) override;
+  void record_detector_state(NodeId node);
   void handle_lock_event(NodeId node, const Event& event);
   void handle_answer(ClientQuery& query, const Event& event);
   void handle_queued(ClientLock& lock);
@@ -37,6 +39,7 @@ class EventRecorder : private ClusterObserver {
   std::map<TransactionId, TransactionNumber> transaction_numbers_;
   // The epoch of the latest flush marker from one member to another.
   boost::unordered_flat_map<std::pair<MemberId, MemberId>, std::uint32_t> link_epochs_;
+  std::array<deadlock::Term, kMaxNodeCount> resolver_terms_;
 };
 
 }  // namespace interlock::simulator

@@ -108,6 +108,28 @@ TEST_F(RequestSequenceTest, FailureCancelsLaterRequests) {
   EXPECT_EQ(cluster_.try_lock(2, "d", Mode::EX), StatusCode::ok);
 }
 
+// LOCK-17. Both grants of the first sequence wait for the lock log, and the crash voids one.
+TEST_F(RequestSequenceTest, VoidGrantDoesNotWaitBehindAnotherSequence) {
+  FaultInjector& injector = cluster_.get_injector();
+  const std::set<std::string> names{"@1/customer", "@3/seat"};
+  cluster_.get_network().hold_link(0, 2);
+  const std::vector<ClientLock*> first_locks =
+      request_names(cluster_.begin_transaction(2), names, {.persistent = true});
+  cluster_.run_for(10ms);
+  const std::vector<ClientLock*> second_locks =
+      request_names(cluster_.begin_transaction(3), names, {.persistent = true});
+  cluster_.wait_until([&] { return second_locks[0]->is_queued(); });
+  injector.demote_node(2);
+  cluster_.wait_until(
+      [&] { return cluster_.get_engine(2).get_membership().get_view().is_demoted(2); });
+  injector.crash_node(1, /*refuses_connections=*/true);
+  cluster_.run_for(50ms);
+  cluster_.get_network().release_link(0, 2);
+  EXPECT_EQ(cluster_.wait_for_outcome(*first_locks[0]), StatusCode::retryable);
+  client_.end_transaction(*first_locks[1]->transaction);
+  EXPECT_EQ(cluster_.wait_for_outcome(*second_locks[1]), StatusCode::ok);
+}
+
 TEST_F(RequestSequenceTest, OverlappingSequencesNeverDeadlock) {
   struct Session {
     ClientTransaction* transaction = nullptr;

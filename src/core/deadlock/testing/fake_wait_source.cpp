@@ -125,10 +125,17 @@ std::optional<WaitRecord> FakeWaitSource::find_wait(LockId lock) const {
     return std::nullopt;
   }
   const Lock& state = found->second;
-  return WaitRecord{
-      {lock, state.version},       make_summary(state.spec),   state.spec.name,
-      state.spec.held_mode,        *state.spec.requested_mode, get_scenario_index(lock) + 1,
-      state.first_waiter_sequence, state.queued_time,          is_leaf_wait(state.spec)};
+  return WaitRecord{.lock = {lock, state.version},
+                    .transaction = make_summary(state.spec),
+                    .name = state.spec.name,
+                    .held_mode = state.spec.held_mode,
+                    .requested_mode = *state.spec.requested_mode,
+                    .sequence = get_scenario_index(lock) + 1,
+                    .first_waiter_sequence = state.first_waiter_sequence,
+                    .queued_time = state.queued_time,
+                    .is_leaf = is_leaf_wait(state.spec),
+                    .dispatch_time = state.queued_time,
+                    .first_confirmation_time = state.first_confirmation_time};
 }
 
 void FakeWaitSource::list_blocking_locks(TransactionId transaction,

@@ -19,6 +19,7 @@ class FakeWaitSource final : public WaitSource {
   struct Lock {
     LockSpec spec;
     MonotonicTime queued_time;
+    MonotonicTime first_confirmation_time = kNever;
     std::uint32_t version = 0;
     std::uint64_t first_waiter_sequence = 0;
   };
@@ -47,6 +48,10 @@ class FakeWaitSource final : public WaitSource {
   }
   bool is_unchanged(LockVersion lock) const;
   void handle_thrashing_notice(ThrashingNotice /*notice*/) override {}
+  void record_confirmation(MonotonicTime now, LockId lock) override {
+    MonotonicTime& time = get_lock(lock).first_confirmation_time;
+    time = std::min(time, now);
+  }
   bool cancel_victim(LockVersion lock) override;
 
   std::function<void(LockId)> victim_handler;

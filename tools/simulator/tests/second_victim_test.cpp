@@ -1,0 +1,170 @@
+// A cycle that a round finds late takes no second request from a cycle that is already broken.
+#include <gmock/gmock.h>
+
+#include "simulator/scenario/scripted_cluster.hpp"
+#include "simulator/tests/known_issues.hpp"
+
+namespace interlock::simulator {
+namespace {
+
+using ::testing::ElementsAre;
+
+class SecondVictimTest : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr NodeId kResolverNode = 0;
+  static constexpr NodeId kMasterNode = 1;
+  static constexpr NodeId kPromptNode = 2;
+  static constexpr NodeId kLateNode = 3;
+
+  // The parameter is the offset of the wall clocks of each two consecutive nodes.
+  static ClusterOptions make_options() {
+    ClusterOptions options{.node_count = 4, .customize_engine = [](EngineConfig& config) {
+                             config.membership.wall_clock_offset +=
+                                 config.membership.node * GetParam();
+                           }};
+    options.engine.policy.placement = Placement::directory_node;
+    return options;
+  }
+
+  ClientTransaction& begin_transaction(NodeId node, std::uint32_t victim_cost,
+                                       const ClientTransaction* joined = nullptr) {
+    ClientTransaction& transaction = *client_.begin_transaction(node, joined);
+    client_.describe_transaction(transaction, victim_cost);
+    return transaction;
+  }
+  void request_lock(const std::string& label, ClientTransaction& transaction,
+                    std::string_view name) {
+    requests_[label] = &cluster_.request_lock(transaction, name, Mode::EX);
+    cluster_.run_for(1ms);
+  }
+  std::vector<std::string> list_victims() const {
+    std::vector<std::string> labels;
+    for (const auto& [label, lock] : requests_) {
+      if (lock->outcome == StatusCode::deadlock) {
+        labels.push_back(label);
+      }
+    }
+    return labels;
+  }
+  void wait_for_victims(std::size_t victim_count) {
+    cluster_.wait_until([&] { return list_victims().size() == victim_count; });
+  }
+
+  // Each session holds the table in CW, and waits for a catalog row of the DDL transaction. Its
+  // request for the table closes both cycles, and the notice of the second session is held back.
+  void break_first_table_cycle() {
+    ClientTransaction& ddl = begin_transaction(kMasterNode, 1);
+    for (const auto& [label, node, cost] :
+         {std::tuple("first", kPromptNode, 0U), std::tuple("second", kLateNode, 2U)}) {
+      ClientTransaction& session = begin_transaction(node, cost);
+      const std::string row = fmt::format("@1/catalog/{}", label);
+      cluster_.acquire_lock(ddl, row, Mode::EX);
+      cluster_.acquire_lock(session, "@1/table", Mode::CW);
+      request_lock(label, session, row);
+    }
+    cluster_.run_for(50ms);
+    network_.hold_link(kMasterNode, kLateNode);
+    request_lock("ddl", ddl, "@1/table");
+    wait_for_victims(1);
+    cluster_.run_for(5ms);
+  }
+
+  // Returns the cheaper transaction, whose request "cheap" is on a cycle with "costly".
+  ClientTransaction& prepare_row_cycle() {
+    ClientTransaction& cheap = begin_transaction(kPromptNode, 0);
+    cluster_.acquire_lock(cheap, "@1/a", Mode::EX);
+    cluster_.acquire_lock(costly_, "@1/b", Mode::EX);
+    return cheap;
+  }
+  void close_row_cycle(ClientTransaction& cheap) {
+    request_lock("costly", costly_, "@1/a");
+    request_lock("cheap", cheap, "@1/b");
+    wait_for_victims(1);
+  }
+
+  ScriptedCluster cluster_{make_options()};
+  Client& client_ = cluster_.get_client();
+  SimulatedNetwork& network_ = cluster_.get_network();
+  ClientTransaction& costly_ = begin_transaction(kMasterNode, 1);
+  std::map<std::string, const ClientLock*> requests_;
+};
+
+// DL-107.
+TEST_P(SecondVictimTest, LateNoticeSparesTheSurvivor) {
+  break_first_table_cycle();
+  network_.release_link(kMasterNode, kLateNode);
+  cluster_.run_for(1s);
+  EXPECT_THAT(list_victims(), ElementsAre("first", "second"));
+}
+
+// DL-100. The survivor has one blocker. The silent node has a part of that with a higher cost.
+TEST_P(SecondVictimTest, SilentNodeSparesTheSurvivor) {
+  ClientTransaction& cheap = prepare_row_cycle();
+  request_lock("hidden", begin_transaction(kLateNode, 2, &cheap), "@1/b");
+  cluster_.run_for(50ms);
+  cluster_.get_injector().pause_node(kLateNode, 200ms);
+  close_row_cycle(cheap);
+  cluster_.run_for(1s);
+  EXPECT_THAT(list_victims(), ElementsAre("cheap", "hidden"));
+}
+
+// DL-100. The master has queued "hidden", but its node learns that only after the first cancel.
+TEST_P(SecondVictimTest, LatePositionSparesTheSurvivor) {
+  ClientTransaction& cheap = prepare_row_cycle();
+  network_.hold_link(kMasterNode, kLateNode);
+  request_lock("hidden", begin_transaction(kLateNode, 2, &cheap), "@1/b");
+  close_row_cycle(cheap);
+  network_.release_link(kMasterNode, kLateNode);
+  cluster_.run_for(1s);
+  EXPECT_THAT(list_victims(), ElementsAre("cheap", "hidden"));
+}
+
+TEST_P(SecondVictimTest, CycleThatClosesAfterTheCancelTakesTheCheapestRequest) {
+  ClientTransaction& cheap = prepare_row_cycle();
+  close_row_cycle(cheap);
+  cluster_.run_for(GetParam() == 0s ? 1us : 5ms);
+  client_.describe_transaction(cheap, 2);
+  request_lock("retry", cheap, "@1/b");
+  cluster_.run_for(1s);
+  EXPECT_THAT(list_victims(), ElementsAre("cheap", "costly"));
+}
+
+TEST_P(SecondVictimTest, NextResolverSparesTheSurvivor) {
+  break_first_table_cycle();
+  cluster_.get_injector().crash_node(kResolverNode, /*refuses_connections=*/true);
+  network_.release_link(kMasterNode, kLateNode);
+  cluster_.run_for(2s);
+  EXPECT_THAT(list_victims(), ElementsAre("first", "second"));
+}
+
+// Each DDL request closes a cycle with a cheaper session. Only two late notices show that the DDL
+// requests also wait for each other.
+TEST_P(SecondVictimTest, LateCycleOfTwoSurvivorsTakesNoThirdVictim) {
+  const std::array ddl_transactions{&costly_, &begin_transaction(kMasterNode, 1)};
+  for (const int index : {0, 1}) {
+    const std::string table = fmt::format("@1/table/{}", index);
+    const std::string row = fmt::format("@1/catalog/{}", index);
+    ClientTransaction& session = begin_transaction(kPromptNode, 0);
+    cluster_.acquire_lock(session, table, Mode::CW);
+    cluster_.acquire_lock(begin_transaction(kLateNode, 1, ddl_transactions[1 - index]), table,
+                          Mode::CW);
+    cluster_.acquire_lock(*ddl_transactions[index], row, Mode::EX);
+    request_lock(fmt::format("session/{}", index), session, row);
+  }
+  cluster_.run_for(50ms);
+  network_.hold_link(kMasterNode, kLateNode);
+  for (const int index : {0, 1}) {
+    requests_[fmt::format("ddl/{}", index)] = &cluster_.request_lock(
+        *ddl_transactions[index], fmt::format("@1/table/{}", index), Mode::EX);
+  }
+  cluster_.run_for(30ms);
+  network_.release_link(kMasterNode, kLateNode);
+  cluster_.run_for(1s);
+  expect_bug_only_if_listed("DL-140", list_victims().size() != 2,
+                            testing::PrintToString(list_victims()));
+}
+
+INSTANTIATE_TEST_SUITE_P(ClockOffsets, SecondVictimTest, testing::Values<Duration>(0s, 5s, -5s));
+
+}  // namespace
+}  // namespace interlock::simulator
