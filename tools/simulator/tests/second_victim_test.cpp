@@ -46,6 +46,14 @@ class SecondVictimTest : public testing::TestWithParam<Duration> {
     }
     return labels;
   }
+  void hold_late_link() {
+    cluster_.get_history().get_faults().begin_fault({FaultSeverity::benign});
+    cluster_.get_network().hold_link(kMasterNode, kLateNode);
+  }
+  void release_late_link() {
+    cluster_.get_network().release_link(kMasterNode, kLateNode);
+    cluster_.get_history().get_faults().end_fault();
+  }
   void wait_for_victims(std::size_t victim_count) {
     cluster_.wait_until([&] { return list_victims().size() == victim_count; });
   }
@@ -63,7 +71,7 @@ class SecondVictimTest : public testing::TestWithParam<Duration> {
       request_lock(label, session, row);
     }
     cluster_.run_for(50ms);
-    network_.hold_link(kMasterNode, kLateNode);
+    hold_late_link();
     request_lock("ddl", ddl, "@1/table");
     wait_for_victims(1);
     cluster_.run_for(5ms);
@@ -84,7 +92,6 @@ class SecondVictimTest : public testing::TestWithParam<Duration> {
 
   ScriptedCluster cluster_{make_options()};
   Client& client_ = cluster_.get_client();
-  SimulatedNetwork& network_ = cluster_.get_network();
   ClientTransaction& costly_ = begin_transaction(kMasterNode, 1);
   std::map<std::string, const ClientLock*> requests_;
 };
@@ -92,7 +99,7 @@ class SecondVictimTest : public testing::TestWithParam<Duration> {
 // DL-107.
 TEST_P(SecondVictimTest, LateNoticeSparesTheSurvivor) {
   break_first_table_cycle();
-  network_.release_link(kMasterNode, kLateNode);
+  release_late_link();
   cluster_.run_for(1s);
   EXPECT_THAT(list_victims(), ElementsAre("first", "second"));
 }
@@ -111,10 +118,10 @@ TEST_P(SecondVictimTest, SilentNodeSparesTheSurvivor) {
 // DL-100. The master has queued "hidden", but its node learns that only after the first cancel.
 TEST_P(SecondVictimTest, LatePositionSparesTheSurvivor) {
   ClientTransaction& cheap = prepare_row_cycle();
-  network_.hold_link(kMasterNode, kLateNode);
+  hold_late_link();
   request_lock("hidden", begin_transaction(kLateNode, 2, &cheap), "@1/b");
   close_row_cycle(cheap);
-  network_.release_link(kMasterNode, kLateNode);
+  release_late_link();
   cluster_.run_for(1s);
   EXPECT_THAT(list_victims(), ElementsAre("cheap", "hidden"));
 }
@@ -132,7 +139,7 @@ TEST_P(SecondVictimTest, CycleThatClosesAfterTheCancelTakesTheCheapestRequest) {
 TEST_P(SecondVictimTest, NextResolverSparesTheSurvivor) {
   break_first_table_cycle();
   cluster_.get_injector().crash_node(kResolverNode, /*refuses_connections=*/true);
-  network_.release_link(kMasterNode, kLateNode);
+  release_late_link();
   cluster_.run_for(2s);
   EXPECT_THAT(list_victims(), ElementsAre("first", "second"));
 }
@@ -152,13 +159,13 @@ TEST_P(SecondVictimTest, LateCycleOfTwoSurvivorsTakesNoThirdVictim) {
     request_lock(fmt::format("session/{}", index), session, row);
   }
   cluster_.run_for(50ms);
-  network_.hold_link(kMasterNode, kLateNode);
+  hold_late_link();
   for (const int index : {0, 1}) {
     requests_[fmt::format("ddl/{}", index)] = &cluster_.request_lock(
         *ddl_transactions[index], fmt::format("@1/table/{}", index), Mode::EX);
   }
   cluster_.run_for(30ms);
-  network_.release_link(kMasterNode, kLateNode);
+  release_late_link();
   cluster_.run_for(1s);
   expect_bug_only_if_listed("DL-140", list_victims().size() != 2,
                             testing::PrintToString(list_victims()));
