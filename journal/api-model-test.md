@@ -23,3 +23,11 @@ request under a delegation passes waiters with which it is compatible, although 
 conflicting request is overtaken, but the outcome depends on the delegation, so the generator omits such requests.
 
 It has no faults, no deadlocks and no recovery calls, and does not check blocking notices.
+
+## Prepares, pages and crashes
+
+`prepared_model_test` does the same for persistent locks, with two lockspaces, refused and interrupted prepares, and crashes of one or two nodes. Its sessions also change three pages under ordinary, persistent, adopted and
+prepared locks, and its handlers recover those pages by the manual's steps, with the logs of the failed nodes alone. Each grant must yield the latest version, and a commit number that is at least as high.
+
+`scripts/plant-bugs build 'prepared-model/*'` takes out the fixes of PAGE-1 to 4 and PREP-1, 2, 4, 5 and 6 in turn, and the default eight seeds catch each. Three class 1 fixes have no such bug:
+no decision depends on PREP-3's flag since the fix of PREP-4, PREP-7 needs 2^25 locks, and PAGE-5 changed only the manual. The pages found no new bug in 256 seeds, but showed that the manual omitted one refusal.

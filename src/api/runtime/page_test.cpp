@@ -5,6 +5,7 @@
 
 #include "runtime/fault_injection.hpp"
 #include "runtime/testing/attachment.hpp"
+#include "runtime/testing/model_page.hpp"
 
 namespace interlock {
 namespace {
@@ -12,21 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 // A GrantData with its buffer.
-struct PageFrame {
-  explicit PageFrame(std::size_t size = kMaxPageSize) : buffer(size, '?') {}
-  PageFrame(const PageFrame&) = delete;
-  PageFrame& operator=(const PageFrame&) = delete;
-
-  std::string get_page() const { return buffer.substr(0, data.page_size); }
-
-  std::string buffer;
-  GrantData data{std::as_writable_bytes(std::span(buffer))};
-};
-
-ReleaseData make_page_data(std::string_view bytes, std::uint64_t version, bool is_on_disk = false) {
-  return {.page = PageImage{std::as_bytes(std::span(bytes)), version, is_on_disk}};
-}
-
 // The parameter is whether the handles are attached.
 class PageTest : public ClusterFixture, public testing::WithParamInterface<bool> {
  protected:

@@ -1,7 +1,9 @@
-// Random prepares, refusals, adoptions, cancels, savepoints and crashes in two lockspaces, through
-// the client library. After each round, the orphans and the prepared transactions must be exactly
-// those of a model. INTERLOCK_API_SEED and INTERLOCK_API_SEED_COUNT select the sequences.
+// Random prepares, refusals, adoptions, cancels, savepoints, pages and crashes in two lockspaces,
+// through the client library. Each page, and after each round the orphans and the prepared
+// transactions, must be exactly those of a model. INTERLOCK_API_SEED and INTERLOCK_API_SEED_COUNT
+// select the sequences.
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <random>
 
@@ -9,6 +11,7 @@
 #include "membership/lockspace_changes.hpp"
 #include "runtime/fault_injection.hpp"
 #include "runtime/testing/attachment.hpp"
+#include "runtime/testing/model_page.hpp"
 #include "runtime/testing/model_seeds.hpp"
 
 namespace interlock {
@@ -22,6 +25,7 @@ constexpr std::array<const char*, 2> kLockspaceNames{"default", "sales"};
 // Every transaction may hold these two, in CW and in PR. Any other name has one holder, in EX.
 constexpr const char* kTable = "@2/table";
 constexpr const char* kFare = "@0/fare";
+constexpr std::array<const char*, 3> kPageNames{"@0/page", "@1/page", "@2/page"};
 // Long enough for a message to cross an idle link. A slower one only makes a step less revealing.
 constexpr auto kMessageDelay = 10ms;
 
@@ -32,6 +36,7 @@ Mode get_lock_mode(std::string_view name) {
 struct ModelLockspace {
   std::multiset<std::string> orphans;                              // Those that are not prepared.
   std::map<std::string, std::multiset<std::string>> transactions;  // By global ID, without holder.
+  std::map<std::string, ModelPage> pages;
 };
 
 struct HeldLock {
@@ -117,7 +122,7 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
          step < kStepsPerRound && !HasFailure(); ++step) {
       run_step(sessions_[draw_index(sessions_.size())]);
     }
-    if (ends_with_crash) {
+    if (ends_with_crash && !HasFailure()) {
       crash_nodes();
     }
     for (ModelSession& session : sessions_) {
@@ -155,7 +160,7 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
   }
 
   void run_step(ModelSession& session) {
-    const std::size_t choice = draw_index(12);
+    const std::size_t choice = draw_index(17);
     if (choice == 0) {
       return roll_back(session);
     }
@@ -178,6 +183,8 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
       prepare_transaction(session);
     } else if (choice == 10) {
       convert_during_refused_prepare(session);
+    } else if (choice > 11) {
+      use_page(session, kPageNames[draw_index(kPageNames.size())]);
     } else {
       record_step(session, "savepoint");
       session.savepoint = get_value(session.transaction.create_savepoint());
@@ -187,12 +194,93 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
     }
   }
 
-  void acquire_lock(ModelSession& session, const std::string& name) {
+  void acquire_lock(ModelSession& session, const std::string& name, GrantData* data = nullptr) {
     const bool is_persistent = draw_flag() || name == kFare;
     record_step(session, fmt::format("acquire {} is_persistent={}", name, is_persistent));
-    const LockId id = get_value(
-        session.transaction.acquire(name, get_lock_mode(name), {.persistent = is_persistent}));
+    const LockId id = get_value(session.transaction.acquire(
+        name, get_lock_mode(name), {.persistent = is_persistent, .grant_data = data}));
     session.locks.push_back({name, id, is_persistent, true});
+  }
+
+  bool is_locked(std::size_t lockspace, const std::string& name) {
+    const auto has_name = [&](const auto& entry) { return entry.second.contains(name); };
+    return model_[lockspace].orphans.contains(name) ||
+           std::ranges::any_of(model_[lockspace].transactions, has_name) ||
+           find_holder(lockspace, name) != nullptr;
+  }
+  ModelSession* find_holder(std::size_t lockspace, std::string_view name) {
+    const auto holder = std::ranges::find_if(sessions_, [&](ModelSession& session) {
+      return session.lockspace == lockspace && session.find_lock(name) != nullptr;
+    });
+    return holder != sessions_.end() ? &*holder : nullptr;
+  }
+
+  void use_page(ModelSession& session, const std::string& name) {
+    auto& pages = model_[session.lockspace].pages;
+    if (!pages.contains(name)) {
+      ModelPage& page = pages.try_emplace(name, name).first->second;
+      return write_through_handler(session.lockspace, name, page);
+    }
+    ModelPage& page = pages.at(name);
+    PageFrame frame;
+    if (const HeldLock* const lock = session.find_lock(name)) {
+      record_step(session, "change " + name);
+      EXPECT_OK(session.client.read_page(lock->id, frame.data));
+      page.verify_grant(session.client, lock->id, frame);
+      if (draw_flag(4)) {
+        return page.write_page(session.client);
+      }
+      const ReleaseData data =
+          page.change_page(draw_flag() ? nodes_[session.node] : session.client, draw_flag(4));
+      if (draw_flag()) {
+        EXPECT_OK(session.client.convert(lock->id, Mode::PW, {.release_data = &data}));
+        EXPECT_OK(session.client.convert(lock->id, Mode::EX));
+        return;
+      }
+      release_lock(session, session.locks.begin() + (lock - session.locks.data()), &data);
+    } else if (is_locked(session.lockspace, name)) {
+      EXPECT_CODE(session.client.acquire(name, Mode::PR, {.no_wait = true}), conflict) << name;
+    } else if (draw_flag(4)) {
+      receive_late_event(session, name, page);
+    } else {
+      acquire_lock(session, name, &frame.data);
+      page.verify_grant(session.client, session.locks.back().id, frame);
+    }
+  }
+
+  void write_through_handler(std::size_t lockspace, const std::string& name, ModelPage& page) {
+    trace_ += fmt::format("\nnode 0 in {}: change {}", kLockspaceNames[lockspace], name);
+    PageFrame frame;
+    Node& client = handlers_[lockspace];
+    Lock lock = get_value(client.acquire(name, Mode::EX, {.grant_data = &frame.data}));
+    page.verify_grant(client, lock.get_id(), frame);
+    const ReleaseData data = page.change_page(client, draw_flag(4));
+    EXPECT_OK(lock.release({.acknowledge = true, .release_data = &data}));
+  }
+
+  // A read or a cancelled grant is received only once its buffer has a later version.
+  void receive_late_event(ModelSession& session, const std::string& name, ModelPage& page) {
+    const bool is_read = draw_flag();
+    record_step(session, fmt::format("late event of {} is_read={}", name, is_read));
+    Node& client = session.client;
+    CompletionQueue queue = get_value(client.create_queue());
+    PageFrame frame;
+    Lock lock = get_value(client.acquire(name, Mode::PR));
+    EXPECT_OK(is_read ? queue.read_page(lock.get_id(), frame.data, nullptr)
+                      : queue.request_conversion(lock.get_id(), Mode::EX,
+                                                 {.grant_data = &frame.data}, nullptr));
+    if (pollfd request{queue.get_file_descriptor(), POLLIN}; ::poll(&request, 1, 60'000) != 1) {
+      FAIL() << "the queue has no event";
+    }
+    EXPECT_OK(client.cancel(lock.get_id()));
+    EXPECT_OK(client.convert(lock.get_id(), Mode::NL));
+    write_through_handler(session.lockspace, name, page);
+    EXPECT_OK(client.convert(lock.get_id(), Mode::EX, {.grant_data = &frame.data}));
+    page.verify_grant(client, lock.get_id(), frame);
+    const std::string bytes = frame.get_page();
+    skip_to_event(queue, is_read ? EventType::page_read : EventType::failed);
+    EXPECT_EQ(frame.buffer.substr(0, bytes.size()), bytes);
+    EXPECT_OK(lock.release({.acknowledge = true}));
   }
 
   void adopt_orphan(ModelSession& session) {
@@ -230,10 +318,15 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
     if (session.locks.empty()) {
       return;
     }
-    const auto lock = session.locks.begin() + std::ptrdiff_t(draw_index(session.locks.size()));
-    const bool orphan = !draw_flag(3);
+    release_lock(session, session.locks.begin() + std::ptrdiff_t(draw_index(session.locks.size())));
+  }
+
+  void release_lock(ModelSession& session, std::vector<HeldLock>::iterator lock,
+                    const ReleaseData* data = nullptr) {
+    const bool orphan = data == nullptr && !draw_flag(3);
     record_step(session, fmt::format("release {} orphan={}", lock->name, orphan));
-    EXPECT_OK(session.client.release(lock->id, {.acknowledge = true, .orphan = orphan}));
+    EXPECT_OK(session.client.release(
+        lock->id, {.acknowledge = true, .orphan = orphan, .release_data = data}));
     if (orphan && lock->is_persistent) {
       model_[session.lockspace].orphans.insert(lock->name);
     }
@@ -338,6 +431,14 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
   void crash_nodes() {
     const std::vector<NodeId> victims =
         draw_flag() ? std::vector<NodeId>{1} : std::vector<NodeId>{1, 2};
+    // A handler waits for each member that holds a page.
+    ModelSession& last_session = sessions_.back();
+    if (victims.size() == 1 && std::ranges::any_of(kPageNames, [&](const char* name) {
+          return last_session.find_lock(name) != nullptr;
+        })) {
+      end_session(last_session);
+      sessions_.pop_back();
+    }
     trace_ += fmt::format("\ncrash of {} nodes", victims.size());
     for (const NodeId node : victims) {  // Its departure then needs a recovery in any case.
       write_locks_.push_back(ClusterFixture::acquire_lock(node, fmt::format("@2/node/{}", node)));
@@ -359,7 +460,7 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
     for (const NodeId node : victims) {
       std::ignore = nodes_[node].leave();  // No peer hears of it, and the locks are retained.
     }
-    recover_nodes(incarnations);
+    recover_nodes(victims, incarnations);
     std::erase_if(sessions_, [&](const ModelSession& session) {
       const bool has_failed = std::ranges::count(victims, session.node) != 0;
       if (has_failed) {
@@ -375,7 +476,8 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
   }
 
   // Each handler replays the log of node 1, while the other lists the last failed node.
-  void recover_nodes(const std::vector<Incarnation>& incarnations) {
+  void recover_nodes(const std::vector<NodeId>& victims,
+                     const std::vector<Incarnation>& incarnations) {
     for (CompletionQueue& queue : handler_queues_) {
       for (std::size_t count = 0; count < incarnations.size(); ++count) {
         skip_to_event(queue, EventType::recovery_requested);
@@ -403,6 +505,16 @@ class PreparedModelTest : public ClusterFixture, public testing::WithParamInterf
       if (fare_holders.size() == 1 && fare_holders[0]->global_id.empty()) {
         std::erase_if(fare_holders[0]->locks,
                       [](const HeldLock& lock) { return lock.name == kFare; });
+      }
+      for (auto& [name, page] : model_[lockspace].pages) {
+        trace_ += fmt::format("\nthe handler of {} recovers {}", kLockspaceNames[lockspace], name);
+        if (ModelSession* const holder = find_holder(lockspace, name)) {
+          EXPECT_OK(handlers_[lockspace].list_retained_locks(incarnations[holder->node - 1]));
+          std::erase_if(holder->locks, [&, &page_name = name](const HeldLock& lock) {
+            return lock.name == page_name && holder->global_id.empty();
+          });
+        }
+        page.recover_page(handlers_[lockspace], victims);
       }
     }
     for (Node& handler : handlers_) {
