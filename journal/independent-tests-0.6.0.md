@@ -45,16 +45,13 @@ Two more models tested the changes after 03995886.
 
 - **The fixes.** Five finds. One is [DL-107](bugs/dl-107-victim-costs-cause-second-victim.md). Two were in the first fix of OPS-120, one of which was a double grant after a second move, and two in that of SOCK-12. Three of those are fixed, and the fourth is SOCK-15.
 - **The speed changes.** Reading found no defect, and neither did two minutes of runs with real nodes. 1 of 20,000 fresh simulator seeds showed [LOCK-21](bugs/lock-21-master-spins-before-registrations.md), and 15,000 more passed after its fix.
+  Two of its leads became [NODE-150](bugs/node-150-rounds-fill-narrow-link.md) and [WAIT-150](bugs/wait-150-drains-end-waits.md).
 
 Seed 2000610182, 1 of a tester's 48,000, was [REC-140](bugs/rec-140-second-adoption-misses-orphan.md).
 
 Leads that remain:
 
-- **Overlapping rounds may delay requests on a narrow link.** With 30,000 names of 240 bytes and links of 20 Mbit/s, the longest change during a drain took 3.7 s at protocol version 9 and 0.65 s at 8. That is one run of each, on a busy host.
-  The rounds are paced by locks, and not by bytes.
-- After 20 s of drains and undrains on links of up to 60 ms, all 6,000 queued requests had failed, in one of two runs. 0.5.0 does the same, with `TRYAGAIN` and the cause `recovery`.
 - A lost membership record has no fence targets, so a host's move at that time is not detected. A `# host=` comment is valid again if the node returns to that address with other hardware.
 - SQLite's check skips a statement that is nested in a user function, and misses a user function that replaces the trace callback.
 - `restore` on Ceph does not skip the epoch of a command's settings slot, as `reset-voters` does. DISK-136 was not run on `san`.
 - While the lock log fills to its limit, single prepares took 0.8 to 2.4 s, and one was refused with the cause `recovery` although no node had failed.
-- The scripts of a cancelled drain, and `SlowLeaveTest`, run only at protocol version 8, where a handover lasts long enough. `CancelledDrainTest` runs at both.

@@ -16,4 +16,4 @@ steps remain linear: the new master sorts the restored queue at once, and a reti
 a valid value block, which a takeover could lose.
 
 **Test.** `tests/regression/node/drain_of_long_queue_evicts_nodes.py`, `RequestStepSizeTest.LeaveMovesLongQueueInSlices`,
-`StepSizeTest.HandoverMovesLocksInSlices`.
+`StepSizeTest.HandoverMovesLocksInSlices`. `HandoverTest.DrainMovesOversizedResourceWithValueInSlices` expects the remainder.

@@ -5,6 +5,13 @@
 #include "base/sparse_scan.hpp"
 
 namespace interlock {
+namespace {
+
+// The approximate encoded size of a WitnessRecordMessage without its name and range.
+constexpr std::size_t kWitnessRecordSize = 20;
+constexpr std::size_t kMarkerCountPerWindow = 4;
+
+}  // namespace
 
 // The directory entry of an assigned name is its bound.
 std::optional<NodeId> WitnessLink::find_witness(PoolIndex resource) const {
@@ -111,6 +118,9 @@ void WitnessLink::handle_message(MemberId sender, const WitnessAcknowledgementMe
   if (link.answer_sizes.empty()) {
     awaited_nodes_ &= ~get_node_bit(get_node(sender));
   }
+  if (is_synchronizing_) [[unlikely]] {
+    finish_markers(get_node(sender));
+  }
 }
 
 void WitnessLink::install_view() {
@@ -121,6 +131,8 @@ void WitnessLink::install_view() {
   });
   gate_.install_view();
   is_synchronizing_ = false;
+  synchronizations_.clear();
+  full_nodes_ = 0;
 }
 
 void WitnessLink::update_witnesses(NodeMask changed_masters) {
@@ -178,26 +190,70 @@ void WitnessLink::confirm_records() {
   visit_nodes(nodes, [&](NodeId node) { context_.outbox.send(node, messages[node]); });
 }
 
-void WitnessLink::run_slice() {
-  if (resource_cursor_) {
-    resource_cursor_ = resources_.get_displaced_resources().scan(
-        *resource_cursor_, context_.get_background_slice_size(), [this](PoolIndex resource) {
-          if (needs_synchronization(resource)) {
-            send_assignment(resource, false);
-          }
-        });
+void WitnessLink::count_synchronized_record(PoolIndex resource, RangeView range) {
+  const std::optional<NodeId> witness = find_witness(resource);
+  if (!witness) {
     return;
   }
-  lock_cursor_ = run_sparse_scan(
-      queues_.get_locks(), lock_cursor_, context_.slice_size, [this](PoolIndex lock) {
+  const std::string_view name = resources_[resource].name.get_view();
+  const std::size_t size = kWitnessRecordSize + name.size() + range.get_bytes().size();
+  Synchronization& state = synchronizations_[*witness];
+  state.window.record_sent(size);
+  state.unmarked_byte_count += size;
+  if (state.unmarked_byte_count >= state.window.get_size() / kMarkerCountPerWindow) {
+    state.unmarked_byte_count = 0;
+    state.markers.push_back({send_temporary_record(*witness, {.acknowledge = true, .name = name}),
+                             state.window.make_mark(context_.now)});
+    full_nodes_ |= state.is_full() ? get_node_bit(*witness) : 0;
+  }
+}
+
+[[gnu::noinline]] void WitnessLink::finish_markers(NodeId witness) {
+  Synchronization& state = synchronizations_[witness];
+  for (; !state.markers.empty() && is_acknowledged(witness, state.markers.front().number);
+       state.markers.pop_front()) {
+    state.window.record_answer(state.markers.front().mark, context_.now);
+  }
+  full_nodes_ &= state.is_full() ? ~NodeMask() : ~get_node_bit(witness);
+}
+
+void WitnessLink::run_slice() {
+  // A full window ends the slice, and the next one begins with the first record that it has left.
+  ScanCursor next_cursor;
+  const auto try_postpone = [&](PoolIndex index) {
+    if (full_nodes_ != 0 && !next_cursor) {
+      next_cursor = index;
+    }
+    return full_nodes_ != 0;
+  };
+  if (resource_cursor_) {
+    resource_cursor_ = resources_.get_displaced_resources().scan(
+        *resource_cursor_, context_.get_background_slice_size(), [&](PoolIndex resource) {
+          if (!try_postpone(resource) && resources_[resource].is_assigned &&
+              needs_synchronization(resource)) {
+            send_assignment(resource, false);
+            count_synchronized_record(resource, {});
+          }
+        });
+    resource_cursor_ = next_cursor ? next_cursor : resource_cursor_;
+    return;
+  }
+  lock_cursor_ =
+      run_sparse_scan(queues_.get_locks(), lock_cursor_, context_.slice_size, [&](PoolIndex lock) {
+        if (try_postpone(lock)) {
+          return true;
+        }
         const MasterLock& record = queues_.get_lock(lock);
         const bool has_record =
             record.owner == context_.self && !make_witness_record(lock).is_empty();
-        if (has_record && needs_synchronization(record.resource)) {
+        if (has_record && !resources_[record.resource].is_assigned &&
+            needs_synchronization(record.resource)) {
           report_change(lock);
+          count_synchronized_record(record.resource, queues_.get_range(lock));
         }
         return has_record;
       });
+  lock_cursor_ = next_cursor ? next_cursor : lock_cursor_;
   if (!lock_cursor_) {
     is_synchronizing_ = false;
     unsynchronized_shards_.reset();

@@ -7,6 +7,7 @@
 
 #include "master/answer_gate.hpp"
 #include "master/resource_table.hpp"
+#include "protocol/byte_window.hpp"
 #include "protocol/takeover_messages.hpp"
 
 namespace interlock {
@@ -124,10 +125,26 @@ class WitnessLink {
   void confirm_records();
   // Begins to send the records of the other shards. Needs all this node's locks to be restored.
   void begin_synchronization() { is_synchronizing_ = unsynchronized_shards_.any(); }
-  bool has_background_work() const { return is_synchronizing_; }
+  bool is_synchronizing() const { return is_synchronizing_; }
+  // False while the ByteWindow of a witness is full.
+  bool has_background_work() const { return is_synchronizing_ && full_nodes_ == 0; }
   void run_slice();
 
  private:
+  // An empty record, whose acknowledgement covers the synchronized ones before it.
+  struct Marker {
+    std::uint64_t number = 0;  // For is_acknowledged().
+    ByteWindow::Mark mark;
+  };
+  struct Synchronization {
+    bool is_full() const {
+      return !markers.empty() && window.get_unconfirmed_count() >= window.get_size();
+    }
+
+    ByteWindow window;
+    std::deque<Marker> markers;
+    std::size_t unmarked_byte_count = 0;
+  };
   struct Link {
     ByteQueue answers;
     // For each unacknowledged record, the size of the answers that follow it.
@@ -146,6 +163,8 @@ class WitnessLink {
     return unsynchronized_shards_.test(get_shard(resources_.get_name(resource)));
   }
   void send_to_witness(NodeId witness, const WitnessRecordMessage& message);
+  void count_synchronized_record(PoolIndex resource, RangeView range);
+  void finish_markers(NodeId witness);
 
   NodeContext& context_;
   const ShardMap& shard_map_;
@@ -160,6 +179,8 @@ class WitnessLink {
   ShardSet owned_shards_;
   ShardSet unsynchronized_shards_;  // Their witness lacks records from before it became that.
   bool is_synchronizing_ = false;
+  std::map<NodeId, Synchronization> synchronizations_;  // By witness, in this epoch.
+  NodeMask full_nodes_ = 0;                             // Those whose Synchronization is_full().
   ScanCursor resource_cursor_;
   ScanCursor lock_cursor_;
 };

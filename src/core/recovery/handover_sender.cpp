@@ -16,6 +16,12 @@ constexpr std::uint32_t kSelectionsPerSlice = 16;
 constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500);
 // Bounds the work that a slow member has queued.
 constexpr std::size_t kMaxConcurrentRoundCount = 16;
+// A round with long names has fewer resources, so that it cannot fill a ByteWindow by itself.
+constexpr std::size_t kMinRoundCountPerWindow = 8;
+// The approximate encoded sizes of a BoundLock, and of a TransferredLock or a witness record
+// without its name, value and range.
+constexpr std::size_t kSuspendedLockSize = 13;
+constexpr std::size_t kDescribedLockSize = 32;
 // Rounds that overlap move at most one lock per kSourceInterval from this node, and all sources
 // together about one per kDestinationInterval to a destination, which has its own load as well.
 constexpr Duration kSourceInterval = std::chrono::microseconds(4);
@@ -31,6 +37,8 @@ void HandoverSender::end_epoch() {
   for (const Round& round : std::exchange(rounds_, {})) {
     finish_round(round);
   }
+  postponed_resources_.clear();
+  windows_ = {};
   awaited_nodes_ = late_nodes_ = 0;
   unanswered_counts_ = {};
 }
@@ -94,10 +102,14 @@ MonotonicTime HandoverSender::get_next_selection_time() const {
   if (rounds_.empty()) {
     return retry_time_;
   }
-  return can_overlap_rounds() && !is_scan_finished() && rounds_.size() < kMaxConcurrentRoundCount &&
-                 suspended_lock_count_ < kMaxLockSliceCount * context_.slice_size
-             ? overlap_time_
-             : kNever;
+  return can_overlap_rounds() && !is_scan_finished() && has_room_for_round() ? overlap_time_
+                                                                             : kNever;
+}
+
+bool HandoverSender::has_room_for_round() const {
+  return rounds_.size() < kMaxConcurrentRoundCount &&
+         suspended_lock_count_ < kMaxLockSliceCount * context_.slice_size &&
+         std::ranges::equal(byte_counts_, windows_, std::less(), {}, &ByteWindow::get_size);
 }
 
 void HandoverSender::run_timers() {
@@ -133,13 +145,21 @@ HandoverSender::Selection HandoverSender::select_resources() {
   Selection selection;
   const std::uint32_t slice_size = (context_.slice_size - 1) / kSelectionsPerSlice + 1;
   const auto select = [&](PoolIndex resource) { select_resource(resource, selection); };
+  if (!postponed_resources_.empty()) {
+    for (const PoolIndex resource : std::exchange(postponed_resources_, {})) {
+      if (resources_.get_displaced_resources().contains(resource)) {
+        select(resource);
+      }
+    }
+    return selection;
+  }
   const std::int64_t max_count =
       context_.get_background_slice_size() *
       (can_overlap_rounds()
            ? 1
            : std::max<std::int64_t>(1, round_trip_ / kRoundTripPerBackgroundSlice));
   const auto is_full = [&] {
-    return selection.lock_count >= kMaxLockSliceCount * context_.slice_size ||
+    return selection.visited_lock_count >= kMaxLockSliceCount * context_.slice_size ||
            selection.resource_count >=
                std::min<std::int64_t>(
                    max_count, slice_size * std::max(1, std::popcount(selection.destinations)));
@@ -150,6 +170,7 @@ HandoverSender::Selection HandoverSender::select_resources() {
       resource_cursor_ = resources_.get_records().scan(*resource_cursor_, slice_size, select);
       if (!resource_cursor_) {
         phase_ = Phase::scanning_displaced;
+        postponed_resources_.clear();  // That scan visits each resource once, and these too.
         break;
       }
     } else if (displaced_cursor_) {
@@ -181,23 +202,40 @@ void HandoverSender::select_resource(PoolIndex resource, Selection& selection) {
   }
   resources_.mark_displaced(resource);
   const std::uint32_t max_lock_count = kMaxLockSliceCount * context_.slice_size;
-  const bool is_round_full = selection.lock_count >= max_lock_count;
+  if (selection.visited_lock_count >= max_lock_count) {
+    return postponed_resources_.push_back(resource);
+  }
   const std::uint32_t lock_count =
-      is_round_full ? 0
-                    : master_.get_queues().count_locks(resources_[resource].queues, max_lock_count);
+      master_.get_queues().count_locks(resources_[resource].queues, max_lock_count);
+  selection.visited_lock_count += lock_count;
   // A takeover could lose the value block.
   const bool must_move =
       is_retiring() && master_.get_queues().get_value(resources_[resource].queues) != 0;
   if (lock_count == max_lock_count && !must_move) {
     oversized_count_ += phase_ == Phase::scanning_displaced ? 1 : 0;
     register_resource(resource, destination);
-  } else if (!is_round_full && master_.can_move_resource(resource, late_nodes_)) {
-    selection.lock_count += lock_count;
-    resources_[resource].is_sealed = true;
-    selection.sealed_resources.push_back({resource, destination});
+  } else if (master_.can_move_resource(resource, late_nodes_)) {
+    seal_resource({resource, destination}, lock_count, selection);
   } else if (phase_ == Phase::scanning_displaced) {
     keep_resource(resource, destination);
   }
+}
+
+void HandoverSender::seal_resource(SealedResource resource, std::uint32_t lock_count,
+                                   Selection& selection) {
+  const NodeMask slow_owners = slow_nodes_ & context_.view.demoted_nodes;
+  const bool has_slow_owner =
+      slow_owners != 0 && !master_.can_move_resource(resource.index, slow_owners);
+  std::size_t& name_size = selection.name_sizes[resource.destination];
+  if ((!selection.sealed_resources.empty() && has_slow_owner != selection.has_slow_owner) ||
+      name_size >= windows_[resource.destination].get_size() / kMinRoundCountPerWindow) {
+    return postponed_resources_.push_back(resource.index);
+  }
+  name_size += resources_[resource.index].name.get_view().size();
+  selection.has_slow_owner = has_slow_owner;
+  selection.lock_count += lock_count;
+  resources_[resource.index].is_sealed = true;
+  selection.sealed_resources.push_back(resource);
 }
 
 void HandoverSender::keep_resource(PoolIndex resource, NodeId destination) {
@@ -217,11 +255,13 @@ void HandoverSender::register_resource(PoolIndex resource, NodeId destination) {
 void HandoverSender::finish_scan() {
   send_shards(std::exchange(held_shards_, {}), true);
   const std::uint32_t oversized_count = std::exchange(oversized_count_, 0);
-  if (std::exchange(has_kept_resource_, false) ||
-      (is_retiring() ? resources_.get_records().get_size() > oversized_count
-                     : oversized_count != 0)) {
+  const bool has_movable_resource =
+      std::exchange(has_kept_resource_, false) ||
+      (is_retiring() && resources_.get_records().get_size() > oversized_count);
+  if (has_movable_resource || (!is_retiring() && oversized_count != 0)) {
     displaced_cursor_ = 0;
-    retry_time_ = context_.now + kHandoverRetryDelay;
+    // Counting the locks of one oversized resource takes about 1% of kHandoverRetryDelay.
+    retry_time_ = context_.now + kHandoverRetryDelay * (has_movable_resource ? 1 : oversized_count);
   } else if (is_retiring()) {
     phase_ = Phase::confirming;
     visit_nodes(context_.view.get_directory_nodes(), [this](NodeId node) {
@@ -257,6 +297,9 @@ void HandoverSender::begin_round(std::vector<SealedResource> resources) {
     Resource& resource = resources_[round.resources[position].index];
     resource.is_unchanged = true;
     destinations |= get_node_bit(destination);
+    const std::size_t name_size = resource.name.get_view().size();
+    round.byte_counts[destination] +=
+        name_size + (queues.get_value(resource.queues) != 0 ? kMaxValueSize : 0);
     queues.visit_locks(resource.queues, [&](PoolIndex lock) {
       const MasterLock& record = queues.get_lock(lock);
       const Link link(destination, record.owner);
@@ -266,9 +309,13 @@ void HandoverSender::begin_round(std::vector<SealedResource> resources) {
       }
       message.locks.push_back({record.id, lock});
       round.locks.push_back({position, link, {record.id, lock}});
+      const std::size_t lock_size = kDescribedLockSize + queues.get_range(lock).get_bytes().size();
+      round.byte_counts[get_node(record.owner)] += kSuspendedLockSize;
+      round.byte_counts[destination] += lock_size;
       if (get_node(record.owner) == destination) {
         const WitnessRecord bound = master_.get_witness_link().make_witness_record(lock);
         if (!bound.is_empty()) {
+          round.byte_counts[destination] += name_size + lock_size;
           message.records.push_back({.witness_record = bound,
                                      .name = resource.name.get_view(),
                                      .range = {queues.get_range(lock)}});
@@ -283,6 +330,10 @@ void HandoverSender::begin_round(std::vector<SealedResource> resources) {
     send_message(link, std::move(message));
   }
   suspended_lock_count_ += round.locks.size();
+  round.byte_counts[context_.get_local_node()] = 0;
+  std::ranges::transform(byte_counts_, round.byte_counts, byte_counts_.begin(), std::plus());
+  visit_nodes(round.awaited_nodes,
+              [&](NodeId node) { round.marks[node] = windows_[node].make_mark(context_.now); });
 }
 
 // The destination is this node's witness for the resources.
@@ -305,6 +356,9 @@ void HandoverSender::handle_message(MemberId sender, const SuspendReply& reply) 
   if (round != rounds_.end() && (round->awaited_nodes & node_bit) != 0 &&
       --round->unanswered_counts[node] == 0) {
     round->awaited_nodes &= ~node_bit;
+    const Duration duration = context_.now - round->start_time;
+    windows_[node].record_answer(round->marks[node], context_.now);
+    slow_nodes_ = duration > kMinRoundTimeout ? slow_nodes_ | node_bit : slow_nodes_ & ~node_bit;
     if (round->awaited_nodes == 0) {
       round_trip_ = context_.now - round->start_time;
     }
@@ -324,7 +378,13 @@ void HandoverSender::handle_message(MemberId sender, const SuspendReply& reply) 
 
 void HandoverSender::finish_round(const Round& round) {
   suspended_lock_count_ -= round.locks.size();
+  visit_nodes(round.awaited_nodes, [this](NodeId node) { windows_[node].record_timeout(); });
+  for (NodeId node = 0; node < kMaxNodeCount; ++node) {
+    byte_counts_[node] -= round.byte_counts[node];
+    windows_[node].record_sent(round.awaited_nodes == 0 ? round.byte_counts[node] : 0);
+  }
   late_nodes_ |= round.awaited_nodes;
+  slow_nodes_ |= round.deadline <= context_.now ? round.awaited_nodes : 0;
   const bool can_transfer = round.awaited_nodes == 0 && phase_ != Phase::suspended;
   std::map<NodeId, std::vector<PoolIndex>> transfers;
   std::vector<SealedResource> repeated_resources;

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "protocol/byte_window.hpp"
 #include "recovery/serving_roles.hpp"
 
 namespace interlock {
@@ -14,8 +15,10 @@ namespace interlock {
 // A *round* seals a batch of resources, so that requests by name wait, and suspends their locks.
 // Once every owner has replied, it transfers each resource that no operation has changed meanwhile.
 // The others stay sealed for another round. A round lasts as long as a request to the slowest
-// owner. If that is long, further rounds begin meanwhile, at a limited rate. Rounds share no
-// resource, and one call of run_timers() ends at most one.
+// owner. If that is long, further rounds begin meanwhile, at a limited rate and within a
+// ByteWindow of each link. Rounds share no resource, and one call of run_timers() ends at most one.
+//
+// A round has either only resources with a lock of a slow demoted member, or none.
 //
 // A resource moves in one step, so one with too many locks is *oversized*, and stays. If this node
 // then retires, the directory node takes the resource over, which works in slices. The exception is
@@ -73,6 +76,7 @@ class HandoverSender {
     Link link;
     BoundLock lock;
   };
+  using ByteCounts = std::array<std::size_t, kMaxNodeCount>;  // Estimated, by receiver.
   struct Round {
     RoundNumber number;
     MonotonicTime start_time;
@@ -80,6 +84,8 @@ class HandoverSender {
     std::vector<SealedResource> resources;
     std::vector<SuspendedLock> locks;
     std::vector<Link> destination_links;
+    ByteCounts byte_counts{};
+    std::array<ByteWindow::Mark, kMaxNodeCount> marks{};
     // Those with unanswered SuspendMessages of this round, and for each their number.
     NodeMask awaited_nodes = 0;
     std::array<std::uint32_t, kMaxNodeCount> unanswered_counts{};
@@ -90,9 +96,12 @@ class HandoverSender {
   struct Selection {
     std::vector<SealedResource> sealed_resources;
     std::uint32_t lock_count = 0;
+    std::uint32_t visited_lock_count = 0;  // Also of the resources that stay.
     // These two include erased and kept resources.
     std::uint32_t resource_count = 0;
     NodeMask destinations = 0;
+    ByteCounts name_sizes{};      // Of sealed_resources, by destination.
+    bool has_slow_owner = false;  // Applies to each of sealed_resources.
   };
   enum class Outcome : std::uint8_t { transferred, repeated, kept };
 
@@ -107,11 +116,14 @@ class HandoverSender {
     return context_.view.protocol_version >= RoundNumber::kAddedInVersion;
   }
   bool is_scan_finished() const {
-    return phase_ == Phase::scanning_displaced && !displaced_cursor_;
+    return phase_ == Phase::scanning_displaced && !displaced_cursor_ &&
+           postponed_resources_.empty();
   }
+  bool has_room_for_round() const;
   MonotonicTime get_next_selection_time() const;
   Selection select_resources();
   void select_resource(PoolIndex resource, Selection& selection);
+  void seal_resource(SealedResource resource, std::uint32_t lock_count, Selection& selection);
   Duration get_round_interval(const Selection& selection) const;
   void keep_resource(PoolIndex resource, NodeId destination);
   void register_resource(PoolIndex resource, NodeId destination);
@@ -135,21 +147,25 @@ class HandoverSender {
   ShardSet held_shards_;  // This node is a predecessor in these.
   ScanCursor resource_cursor_;
   ScanCursor displaced_cursor_;
-  bool has_kept_resource_ = false;     // In the current scan of the displaced resources.
-  std::uint32_t oversized_count_ = 0;  // In the same scan. These do not count as kept.
+  std::vector<PoolIndex> postponed_resources_;  // For the next selection. They are not sealed.
+  bool has_kept_resource_ = false;              // In the current scan of the displaced resources.
+  std::uint32_t oversized_count_ = 0;           // In the same scan. These do not count as kept.
   MonotonicTime retry_time_;
   std::uint64_t progress_ = 0;
 
   std::deque<Round> rounds_;
   std::uint32_t last_round_number_ = 0;
-  std::size_t suspended_lock_count_ = 0;  // Of rounds_.
-  MonotonicTime overlap_time_;            // From then on, a round may begin beside others.
-  Duration round_trip_{};                 // Of the latest round, or of a late reply since.
+  std::size_t suspended_lock_count_ = 0;           // Of rounds_.
+  ByteCounts byte_counts_{};                       // Of rounds_.
+  std::array<ByteWindow, kMaxNodeCount> windows_;  // These limit byte_counts_.
+  MonotonicTime overlap_time_;                     // From then on, a round may begin beside others.
+  Duration round_trip_{};                          // Of the latest round, or of a late reply since.
   // Those with unanswered SuspendMessages, and for each their number and the latest one's time.
   NodeMask awaited_nodes_ = 0;
   std::array<std::uint32_t, kMaxNodeCount> unanswered_counts_{};
   std::array<MonotonicTime, kMaxNodeCount> send_times_{};
   NodeMask late_nodes_ = 0;  // Those of awaited_nodes_ that have missed a round's deadline.
+  NodeMask slow_nodes_ = 0;  // Those that have needed over kMinRoundTimeout for their latest round.
 };
 
 }  // namespace interlock

@@ -55,6 +55,10 @@ class Rebuild {
   bool is_complete() const { return step_ == Step::complete; }
   // False once only background work remains, however long that takes.
   bool may_delay_requests() const;
+  // Since when may_delay_requests() has been true, or kNever if it is false.
+  MonotonicTime get_delay_start_time() const { return delay_start_time_; }
+  // Whether a member has been evicted since then, or a master has ended without a handover.
+  bool is_delay_caused_by_failure() const { return is_delay_caused_by_failure_; }
   // Whether every departure is repaired, and only the keeper's guards remain to be placed.
   bool awaits_only_guards() const;
   RebuildProgress get_progress() const;
@@ -112,6 +116,8 @@ class Rebuild {
   Step step_ = Step::complete;
   ScanCursor cursor_;  // Of the urgent scan of step_.
   MonotonicTime start_time_;
+  MonotonicTime delay_start_time_ = kNever;
+  bool is_delay_caused_by_failure_ = false;
   NodeMask registered_nodes_ = 0;
   bool are_departures_expired_ = false;
   NodeMask former_masters_ = 0;  // Includes the members that were demoted during this rebuild.

@@ -112,6 +112,13 @@ class StallMonitor {
             (!context_.is_lease_valid() || context_.now - renewal_time_ >= max_gap));
   }
 
+  // A join, a drain, a promotion or a leave is no failure, however many follow each other, unless
+  // its rebuild does not advance.
+  bool is_rebuild_delayed() const {
+    return rebuild_.is_delay_caused_by_failure() ||
+           rebuild_.get_delay_start_time() <= context_.now - kMaxPlannedDelay;
+  }
+
   void report_lasting_failure(NodeMask silent_nodes, bool is_check_late) {
     const Statistics& statistics = context_.statistics;
     const std::uint64_t failed_count = statistics.retryable_count + statistics.timeout_count +
@@ -119,14 +126,15 @@ class StallMonitor {
     const bool has_new_failed_request = std::exchange(failed_count_, failed_count) != failed_count;
     const bool has_fault = check_for_missed_renewal() || silent_nodes != 0 || is_check_late ||
                            membership_.has_slow_demoted_member();
-    if (!has_fault && !rebuild_.may_delay_requests()) {
+    if (!has_fault && !is_rebuild_delayed()) {
       if (context_.now >= failure_end_time_) {
         failure_start_time_ = kNever;
         has_failed_request_ = false;
       }
       return;
     }
-    failure_start_time_ = std::min(failure_start_time_, context_.now);
+    failure_start_time_ =
+        std::min({failure_start_time_, context_.now, rebuild_.get_delay_start_time()});
     failure_end_time_ = context_.now + kMinHealthyTime;
     if (context_.now - failure_start_time_ >= kStallTimeout) {
       has_failed_request_ |= has_new_failed_request;
@@ -143,6 +151,7 @@ class StallMonitor {
   static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(8500);
   // A younger request may simply be in flight to a healthy master.
   static constexpr Duration kMinimumAge = std::chrono::milliseconds(500);
+  static constexpr Duration kMaxPlannedDelay = std::chrono::seconds(2);
   static constexpr Duration kMaxRenewalDelay = std::chrono::milliseconds(500);
   // The delays of failures that follow each other within this time add up, so they count as one.
   static constexpr Duration kMinHealthyTime = std::chrono::seconds(2);

@@ -35,7 +35,7 @@ void SimulatedNetwork::send_messages(MemberId sender, MemberId receiver, std::st
   TrueTime arrival_time = draw_arrival_time();
   while (!bytes.empty()) {
     const std::size_t size = get_message_size(bytes);
-    const MessageHeader header{arrival_time, sender, receiver};
+    const MessageHeader header{arrival_time + reserve_bandwidth(link, size), sender, receiver};
     link.messages.append({reinterpret_cast<const char*>(&header), sizeof(header)});
     link.messages.append(bytes.substr(0, size));
     ++link.message_count;
@@ -45,6 +45,17 @@ void SimulatedNetwork::send_messages(MemberId sender, MemberId receiver, std::st
     }
   }
   schedule_delivery(link);
+}
+
+Duration SimulatedNetwork::reserve_bandwidth(Link& link, std::size_t size) {
+  if (bytes_per_second_ == 0) {
+    return {};
+  }
+  const TrueTime now = scheduler_.get_time();
+  link.idle_time = std::max(link.idle_time, now) +
+                   Duration(1s) * static_cast<std::int64_t>(size) / bytes_per_second_;
+  max_queueing_delay_ = std::max(max_queueing_delay_, link.idle_time - now);
+  return link.idle_time - now;
 }
 
 void SimulatedNetwork::hold_link(NodeId source, NodeId destination) {

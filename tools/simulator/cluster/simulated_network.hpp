@@ -52,6 +52,10 @@ class SimulatedNetwork {
   std::size_t get_message_count(NodeId source, NodeId destination) const;
   // Adds `delay`, which may be negative to undo an earlier call, to the link's maximum delay.
   void add_link_delay(NodeId source, NodeId destination, Duration delay);
+  // Limits each link, or none if `bytes_per_second` is 0. Further messages queue on their link.
+  void set_bandwidth(std::int64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // The longest time for which the bandwidth has delayed a message.
+  Duration get_max_queueing_delay() const { return max_queueing_delay_; }
   // can_receive(destination) became true.
   void resume_delivery(NodeId destination);
 
@@ -82,6 +86,7 @@ class SimulatedNetwork {
     std::uint32_t hold_count = 0;
     std::int64_t delay_divisor = 1;
     Duration extra_delay{};
+    TrueTime idle_time{};  // From then on, the bandwidth delays no message.
     bool is_scheduled = false;
   };
 
@@ -89,6 +94,8 @@ class SimulatedNetwork {
     return source * node_count_ + destination;
   }
   static Message read_message(const Link& link, std::size_t offset = 0);
+  // Returns the time until `size` more bytes have entered `link`.
+  Duration reserve_bandwidth(Link& link, std::size_t size);
   bool is_deliverable(const Link& link) const;
   void schedule_delivery(Link& link);
   void deliver_messages(Link& link, std::size_t max_count, TrueTime latest_arrival_time);
@@ -101,6 +108,8 @@ class SimulatedNetwork {
   std::vector<Link> links_;
   std::array<std::uint64_t, UINT8_MAX + 1> delivered_counts_{};  // By message type.
   std::size_t delivered_byte_count_ = 0;
+  std::int64_t bytes_per_second_ = 0;
+  Duration max_queueing_delay_{};
   std::size_t digest_ = 0;
 };
 

@@ -1,5 +1,6 @@
 // Drains, leaves and promotions, which move resources from a live master.
 #include "protocol/handover_messages.hpp"
+#include "simulator/tests/known_issues.hpp"
 #include "simulator/tests/takeover_fixture.hpp"
 
 namespace interlock::simulator {
@@ -34,8 +35,11 @@ class HandoverTest : public TakeoverTest, private ClusterObserver {
                                               timeout);
   }
 
+  std::size_t max_step_byte_count_ = 0;
+
  private:
   void handle_send(MemberId /*sender*/, MemberId /*receiver*/, std::string_view bytes) override {
+    max_step_byte_count_ = std::max(max_step_byte_count_, bytes.size());
     while (!bytes.empty()) {
       ++sent_counts_[take_frame(bytes).type];
     }
@@ -91,6 +95,48 @@ TEST_F(HandoverTest, MovesResourceWhoseLocksNeedSeveralMessages) {
   EXPECT_EQ(get_sent_count(TransferMessage::kType), 3);
   EXPECT_EQ(get_sent_count(RestoreMessage::kType), 0);
   EXPECT_EQ(get_statistics(0).mastered_lock_count, kLockCount);
+}
+
+TEST_F(HandoverTest, DrainMovesOversizedResourceWithValueInSlices) {
+  constexpr std::size_t kLockCount = 8192;
+  for (std::size_t count = 0; count < kLockCount; ++count) {
+    request_unchecked_lock(1, name_, Mode::NL);
+  }
+  write_value(2, name_, "version 7");
+
+  drain_and_wait();
+
+  EXPECT_EQ(read_value(2, name_), "version 7");
+  // A message needs at least 8 bytes for each lock.
+  expect_bug_only_if_listed("NODE-107, in part", max_step_byte_count_ > 4 * kLockCount,
+                            fmt::format("max_step_byte_count={}", max_step_byte_count_));
+}
+
+// NODE-152. No event shows the visits, but a table that has shrunk moves with the next scan.
+TEST_F(HandoverTest, OversizedResourcesAreRecountedRarelyAndDelayNoOther) {
+  constexpr int kTableCount = 20;
+  constexpr int kOversizedLockCount = 64 * 32;
+  demote_node();
+  std::vector<ClientLock*> table_locks;
+  for (int table = 0; table < kTableCount; ++table) {
+    const std::string name = make_name();
+    table_locks.push_back(&acquire_lock(1, name, Mode::NL));
+    for (int count = 1; count < kOversizedLockCount; ++count) {
+      request_unchecked_lock(0, name, Mode::NL);
+    }
+    request_unchecked_lock(1, make_name(), Mode::NL);
+  }
+  injector_.promote_node(kFailingNode);
+  cluster_.wait_until(
+      [&] { return get_statistics(kFailingNode).mastered_lock_count == kTableCount; });
+  cluster_.run_for(50ms);
+
+  client_.release_lock(*table_locks.front());
+  cluster_.run_for(1s);
+  EXPECT_EQ(get_statistics(kFailingNode).mastered_lock_count, kTableCount);
+  cluster_.run_for(2s);
+  EXPECT_EQ(get_statistics(kFailingNode).mastered_lock_count,
+            kTableCount + kOversizedLockCount - 1);
 }
 
 // LOCK-2.
