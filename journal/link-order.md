@@ -20,6 +20,7 @@ The first five rows are of direct grants, which have since been [removed](direct
 | Registrations, and the expiry of a lease | Records end before the directory knows their names. | **Was wrong** ([LOCK-10](bugs/lock-10-records-dropped-before-registration.md)). |
 | A range waiter's report, and a converter's | The graph has an edge that never existed. | **Was wrong** ([DL-105](bugs/dl-105-range-exchange-false-deadlock.md)). |
 | A forwarded request, and the same node's later direct one | The later one overtakes. | **Was wrong** ([ORDER-32](bugs/order-32-forwarded-request.md)). The later one now waits, at the origin or at the forwarding node. |
+| The reports of dropped requests, and a registration or transfer, against a node's later request | It is resent or routed first. | **Was wrong** ([ORDER-32](bugs/order-32-forwarded-request.md#across-epochs)). Every simulator seed now checks this order. |
 | The notices of one request, and the resolver's query | A round sees one of two cycles. | **Was wrong** ([DL-100](bugs/dl-100-late-notice.md)). That request is now the victim. |
 
 ## Why the seeds missed them

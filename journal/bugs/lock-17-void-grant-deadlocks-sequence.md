@@ -9,4 +9,4 @@ again while it held the second, and one of two such calls got `deadlock`.
 
 **Cost.** The call gets `retryable` in that rebuild, even if the request ahead of it belongs to no such call.
 
-Tests: `RequestSequenceTest.VoidGrantDoesNotWaitBehindAnotherSequence` and `locks/void_grant_deadlocks_acquire_all.py`.
+Tests: `VoidSequenceGrantTest` and `locks/void_grant_deadlocks_acquire_all.py`.

@@ -18,7 +18,7 @@ interlock_add_component(simulator
           scenario/fault_schedule.cpp scenario/recovery_handler.cpp scenario/workload.cpp
           scenario/workload_profile.cpp scenario/scripted_cluster.cpp scenario/upgrade_schedule.cpp
           scenario/fence_schedule.cpp scenario/role_change_schedule.cpp checks/witness_checker.cpp
-          checks/demand_checker.cpp
+          checks/demand_checker.cpp checks/submission_checker.cpp
   LIBRARIES interlock_arbiter interlock_engine interlock_lock_log_testing Threads::Threads)
 target_compile_definitions(interlock_simulator INTERFACE
   INTERLOCK_KNOWN_ISSUES_FILE="${PROJECT_SOURCE_DIR}/README.md")
@@ -47,7 +47,8 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/range_lock_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp tests/cancelled_drain_test.cpp
-                   tests/forwarded_request_test.cpp
+                   tests/forwarded_request_test.cpp tests/resent_request_test.cpp
+                   tests/slow_link_handover_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orphan_test.cpp
                    tests/orphan_scale_test.cpp

@@ -65,12 +65,13 @@ bool ForwardedRequestTable::record_reply(NodeId node, const LookupReply& reply, 
   if (++target.reply_count != target.probe_number) {
     return false;
   }
-  std::vector<std::uint64_t> sealed_hashes = reply.sealed_name_hashes.value;
-  std::ranges::sort(sealed_hashes);
-  for (; !target.requests.empty() && target.requests.front().lookup_count < target.reply_count;
+  std::vector<std::uint64_t> held_hashes = reply.held_name_hashes.value;
+  std::ranges::sort(held_hashes);
+  for (; !reply.is_mastered && !target.requests.empty() &&
+         target.requests.front().lookup_count < target.reply_count;
        target.requests.pop_front()) {
     const Request& request = target.requests.front();
-    if (std::ranges::binary_search(sealed_hashes, request.name_hash)) {
+    if (std::ranges::binary_search(held_hashes, request.name_hash)) {
       target.requests.push_back({target.lookup_count, request.name_hash, request.key});
       continue;
     }

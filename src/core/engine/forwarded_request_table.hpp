@@ -14,7 +14,7 @@
 namespace interlock {
 
 // The *target* of a forwarded request sends it back if the resource has moved meanwhile. It does so
-// before it answers a later *probe*, or else its reply lists the name as sealed. A request is
+// before it answers a later *probe*, or else its reply reports the name as held. A request is
 // *outstanding* until a reply that does not. Everything is of the current epoch.
 //
 // Invariant: the outstanding requests of one name have one target. Not thread-safe.

@@ -169,8 +169,18 @@ void LockQueues::wake_all_requests(const Contention& contention) {
     }
     return is_queued(candidate);
   };
-  try_enqueue(lock);
   std::vector<PoolIndex> changed_locks{lock};
+  // Those from before the first range need their positions too, or a takeover would put them last.
+  if (has_requests(heads)) {
+    for (const PendingRequest& pending : copy_requests(get_contention(heads).deferred)) {
+      if (!can_wait(pending.lock, pending.request)) {
+        suspend_deferred(get_contention(heads), locks_[pending.lock].request);
+      } else if (pending.lock != lock && try_enqueue(pending.lock)) {
+        changed_locks.push_back(pending.lock);
+      }
+    }
+  }
+  try_enqueue(lock);
   std::vector<PoolIndex> candidates;
   while (!changed_locks.empty()) {
     const PoolIndex changed = changed_locks.back();

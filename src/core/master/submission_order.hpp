@@ -4,7 +4,10 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <map>
+#include <optional>
 
+#include "base/member_id.hpp"
 #include "base/time.hpp"
 
 namespace interlock {
@@ -22,7 +25,8 @@ class SubmissionOrder {
   std::uint64_t get_first_sequence() const { return first_sequence_; }
 
   // Returns a unique position, or 0 if `submission_time` is beyond the reserved ones.
-  std::uint64_t assign_sequence(MonotonicTime submission_time) {
+  // With `origin`, it also follows the others that were assigned with that origin.
+  std::uint64_t assign_sequence(MonotonicTime submission_time, std::optional<MemberId> origin) {
     const Duration offset = std::max(submission_time - start_time_, Duration::zero());
     if (offset >= kDuration) {
       return 0;
@@ -32,8 +36,14 @@ class SubmissionOrder {
       sequence = std::max(sequence, highest_sequence_ + 1);
       latest_offset_ = offset;
     }
+    if (origin) {
+      sequence = std::max(sequence, origin_sequences_[*origin] + 1);
+    }
     while (!sequences_.insert(sequence).second) {
       ++sequence;
+    }
+    if (origin) {
+      origin_sequences_[*origin] = sequence;
     }
     highest_sequence_ = std::max(highest_sequence_, sequence);
     return sequence;
@@ -49,6 +59,7 @@ class SubmissionOrder {
   Duration latest_offset_{};
   std::uint64_t highest_sequence_ = 0;
   boost::unordered_flat_set<std::uint64_t> sequences_;
+  std::map<MemberId, std::uint64_t> origin_sequences_;  // The latest of each origin.
 };
 
 }  // namespace interlock

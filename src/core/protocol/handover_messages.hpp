@@ -2,6 +2,8 @@
 // docs/internals/handover.md explains them.
 #pragma once
 
+#include <array>
+
 #include "protocol/takeover_messages.hpp"
 
 namespace interlock {
@@ -19,8 +21,11 @@ struct PredecessorMessage {
   FencingToken last_token = 0;  // Of the sender's FencingClock.
 };
 
-// A LookupMessage for this name is also a probe of ForwardedRequestTable.
-inline constexpr std::string_view kProbeName = "probe";
+// A LookupMessage for this name is a probe of ForwardedRequestTable. Every version accepts the
+// name, but no resource has it: a name of this size ends with a lockspace's tag, whose marker is
+// random.
+inline constexpr std::array<char, kMaxNameSize + 1> kProbeNameBytes{};
+inline constexpr std::string_view kProbeName(kProbeNameBytes.data(), kProbeNameBytes.size());
 
 // Asks a predecessor whether it masters `name`.
 struct LookupMessage {
@@ -31,10 +36,10 @@ struct LookupMessage {
 struct LookupReply {
   static constexpr MessageType kType = 27;
   std::string_view name;
-  bool is_mastered = false;
+  bool is_mastered = false;     // For kProbeName: the sender may hold requests for any name.
   FencingToken last_token = 0;  // Of the sender's FencingClock.
-  // For kProbeName: the hashes of the receiver's names whose requests wait for a sealed resource.
-  AddedField<9, std::vector<std::uint64_t>> sealed_name_hashes;
+  // For kProbeName: the hashes of the names for which the sender holds requests.
+  AddedField<9, std::vector<std::uint64_t>> held_name_hashes;
 };
 
 // Identifies one of a sender's concurrent rounds. It is 0 before version 9, where none overlap.

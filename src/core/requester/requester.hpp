@@ -108,8 +108,8 @@ class Requester {
   // Whether the lock's request is the only one of a transaction that other nodes already serve.
   // A wait for the window would only prolong the locks of that transaction.
   bool continues_transaction(PoolIndex lock) const;
-  // Whether an unanswered request for `name` was sent to a node other than `node`. It may have yet
-  // to be forwarded, so a request to `node` could overtake it.
+  // Whether a request to `node` could overtake one for `name` that has no position: that one was
+  // sent to another node and may have yet to be forwarded, or it may have to be sent again.
   bool has_other_route(const HashedName& name, NodeId node) const {
     return table_.get_sent_requests().may_contain(name.hash) && search_other_route(name, node);
   }

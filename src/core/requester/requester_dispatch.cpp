@@ -163,7 +163,8 @@ Status Requester::dispatch_request(LockIndex lock, const HashedName& name) {
     if (!are_bytes_equal(lock.name.get_view(), name.bytes)) {
       return true;
     }
-    is_found = lock.binding.is_routed() && get_node(lock.binding.get_master()) != node;
+    is_found = link_.has_stale_binding(request.lock) ||
+               (lock.binding.is_routed() && get_node(lock.binding.get_master()) != node);
     return !is_found && !request.has_common_route;
   });
   return is_found;

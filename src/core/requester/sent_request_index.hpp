@@ -49,10 +49,12 @@ class SentRequestIndex {
   template <typename Visitor>
   void visit_requests(std::uint64_t name_hash, const Visitor& visit) const {
     const std::uint32_t key = get_key(name_hash);
-    for (PoolIndex index = buckets_[key % kBucketCount]; index != 0;) {
-      const RequestRecord& request = requests_[index];
-      index = request.name_key != key || visit(request) ? request.name_links.next : 0;
-    }
+    visit_chain(buckets_[key % kBucketCount], key, visit);
+  }
+  // The same for those that were added before `request`. Visits none if `request` was never added.
+  template <typename Visitor>
+  void visit_earlier_requests(const RequestRecord& request, const Visitor& visit) const {
+    visit_chain(request.name_key != 0 ? request.name_links.next : 0, request.name_key, visit);
   }
 
  private:
@@ -61,6 +63,13 @@ class SentRequestIndex {
   // Never 0. The lowest bits of a hash select the shard.
   static std::uint32_t get_key(std::uint64_t name_hash) { return name_hash >> 32 | 1U << 31; }
   PoolIndex& get_bucket(std::uint32_t key) { return buckets_[key % kBucketCount]; }
+  template <typename Visitor>
+  void visit_chain(PoolIndex index, std::uint32_t key, const Visitor& visit) const {
+    while (index != 0) {
+      const RequestRecord& request = requests_[index];
+      index = request.name_key != key || visit(request) ? request.name_links.next : 0;
+    }
+  }
 
   Pool<RequestRecord>& requests_;
   std::vector<PoolIndex> buckets_ = std::vector<PoolIndex>(kBucketCount);

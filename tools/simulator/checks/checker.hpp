@@ -51,6 +51,8 @@ class Checker {
 std::unique_ptr<Checker> make_exclusion_checker(const Model& model);
 // No request overtakes one that was reported queued, and none stays queued without a blocker.
 std::unique_ptr<Checker> make_order_checker(const Model& model);
+// A node's conflicting new requests for a name are served in the order of their submission.
+std::unique_ptr<Checker> make_submission_checker(const Model& model);
 // Each outcome has its cause, and arrives on time.
 std::unique_ptr<Checker> make_outcome_checker(const Model& model);
 // A request conflicts or queues only if something could have blocked it.

@@ -31,7 +31,8 @@ History::History(const Scheduler& scheduler, const ModelOptions& options)
     : scheduler_(scheduler), model_{.options = options} {
   for (const auto make_checker :
        {make_exclusion_checker, make_order_checker, make_outcome_checker, make_contention_checker,
-        make_notice_checker, make_value_checker, make_token_checker, make_deadlock_checker}) {
+        make_notice_checker, make_value_checker, make_token_checker, make_deadlock_checker,
+        make_submission_checker}) {
     checkers_.push_back(make_checker(model_));
   }
 }
@@ -184,6 +185,7 @@ void History::record_accepted_grant(Lock& lock, bool is_accepted) {
   if (!is_accepted && lock.owner->is_serving() && lock.owner->role_epoch <= request.epoch) {
     throw Violation("order", "{} lost its undelivered grant without a demotion", format_lock(lock));
   }
+  request.has_lost_grant |= !is_accepted;
   request.accepted = is_accepted ? std::optional(model_.now) : std::nullopt;
   finish_change(*lock.resource);
 }

@@ -81,6 +81,7 @@ struct Request {
   TrueTime resume_time{};  // Of that outcome.
   bool has_failed_predecessor = false;
   bool is_cancelled = false;
+  bool has_lost_grant = false;  // A demotion has voided its undelivered grant.
   bool has_lowered_mode = false;
   RetryCause retry_cause = RetryCause::none;  // Of its failure.
   bool is_interrupted = false;  // A later call has ended its wait for an acknowledgement.

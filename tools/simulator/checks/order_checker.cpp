@@ -20,6 +20,10 @@ class OrderChecker : public Checker {
       check_predecessor(lock, request);
     }
     visit_queued_waiters(lock, [&](const Lock& waiter, const Request& earlier) {
+      // Its grant on arrival had passed the compatible waiters already.
+      if (request.has_lost_grant && !are_in_conflict(earlier.mode, request.mode)) {
+        return;
+      }
       if (earlier.kind == request.kind && earlier.queued->step < request.submitted.step &&
           earlier.sequence >= request.sequence && !may_precede_handover(lock, request, earlier)) {
         throw Violation("order", "{} got a position ahead of {}", format_lock(lock),

@@ -9,10 +9,13 @@ constexpr NodeId kDirectoryNode = 0;
 constexpr NodeId kAssignedNode = 1;
 constexpr NodeId kOrigin = 2;
 
-class ForwardedRequestTest : public TakeoverTest {
+// The parameter is the protocol version.
+class ForwardedRequestTest : public TakeoverTest,
+                             public testing::WithParamInterface<std::uint32_t> {
  protected:
   static ClusterOptions make_adaptive_options() {
     ClusterOptions options = make_options();
+    options.engine.membership.initial_protocol_version = GetParam();
     options.engine.policy.placement = Placement::adaptive;
     options.engine.policy.idle_resource_lifetime = 20ms;
     return options;
@@ -86,7 +89,7 @@ class ForwardedRequestTest : public TakeoverTest {
   std::vector<ClientLock*> locks_;
 };
 
-TEST_F(ForwardedRequestTest, OriginLearnsRoute) {
+TEST_P(ForwardedRequestTest, OriginLearnsRoute) {
   ClientLock& holder = assign_row();
   network_.hold_link(kAssignedNode, kOrigin);
   request_lock(kOrigin, row_, Mode::NL);
@@ -101,7 +104,7 @@ TEST_F(ForwardedRequestTest, OriginLearnsRoute) {
   expect_grants_in_order();
 }
 
-TEST_F(ForwardedRequestTest, OriginBecomesMaster) {
+TEST_P(ForwardedRequestTest, OriginBecomesMaster) {
   locks_.push_back(&begin_assignment());
   network_.hold_link(kAssignedNode, kDirectoryNode);
   submit_request(kAssignedNode);
@@ -112,7 +115,7 @@ TEST_F(ForwardedRequestTest, OriginBecomesMaster) {
   expect_grants_in_order();
 }
 
-TEST_F(ForwardedRequestTest, MasterErasesResource) {
+TEST_P(ForwardedRequestTest, MasterErasesResource) {
   client_.release_lock(assign_row());
   injector_.cut_links(get_node_bit(kDirectoryNode), get_node_bit(kAssignedNode), false, 60ms);
   submit_request();
@@ -122,7 +125,7 @@ TEST_F(ForwardedRequestTest, MasterErasesResource) {
   expect_grants_in_order();
 }
 
-TEST_F(ForwardedRequestTest, CachedMasterIsAssignedNameAgain) {
+TEST_P(ForwardedRequestTest, CachedMasterIsAssignedNameAgain) {
   ClientLock& first_holder = assign_row();
   client_.release_lock(acquire_lock(kOrigin, row_, Mode::NL));
   client_.release_lock(first_holder);
@@ -136,12 +139,12 @@ TEST_F(ForwardedRequestTest, CachedMasterIsAssignedNameAgain) {
   expect_grants_in_order();
 }
 
-TEST_F(ForwardedRequestTest, PredecessorTransfersResource) {
+TEST_P(ForwardedRequestTest, PredecessorTransfersResource) {
   submit_requests_around_transfer([] {});
   expect_grants_in_order();
 }
 
-TEST_F(ForwardedRequestTest, PredecessorAnswersProbeWhileResourceIsSealed) {
+TEST_P(ForwardedRequestTest, PredecessorAnswersProbeWhileResourceIsSealed) {
   submit_requests_around_transfer([this] {
     const std::uint64_t reply_count = network_.get_delivered_count(LookupReply::kType);
     while (network_.get_delivered_count(LookupReply::kType) == reply_count) {
@@ -151,6 +154,46 @@ TEST_F(ForwardedRequestTest, PredecessorAnswersProbeWhileResourceIsSealed) {
   });
   expect_grants_in_order();
 }
+
+// The demoted node has not noticed the epoch, so its request leaves a placeholder at the master.
+TEST_P(ForwardedRequestTest, MasterErasesResourceBehindPlaceholder) {
+  ClientLock& holder = assign_row();
+  client_.release_lock(acquire_lock(kFailingNode, row_, Mode::NL));
+  demote_node_unnoticed();
+  ClientLock& dropped_lock = request_lock(kFailingNode, row_, Mode::CR);
+  cluster_.run_for(2ms);
+  client_.release_lock(dropped_lock);
+  submit_request();
+  client_.release_lock(holder);
+  cluster_.wait_until([this] { return !is_assigned(); });
+  submit_request();
+  cluster_.run_for(250ms);
+  expect_grants_in_order();
+}
+
+// The master drops the forwarded request. A resend through the directory node would arrive after
+// the origin's RegistrationDoneMessage, which ends the placeholder.
+TEST_P(ForwardedRequestTest, ForwardedRequestOfEarlierEpochKeepsItsPosition) {
+  ClientLock& holder = assign_row();
+  network_.hold_link(kDirectoryNode, kAssignedNode);
+  network_.hold_link(kFailingNode, kOrigin);
+  submit_request();
+  injector_.drain_node(kFailingNode);
+  cluster_.wait_until([this] {
+    return cluster_.get_engine(kAssignedNode).get_membership().get_view().retiring_nodes != 0;
+  });
+  network_.hold_link(kOrigin, kDirectoryNode);
+  network_.release_link(kDirectoryNode, kAssignedNode);
+  cluster_.run_for(2ms);
+  submit_request(kAssignedNode);
+  network_.release_link(kFailingNode, kOrigin);
+  cluster_.run_for(5ms);
+  network_.release_link(kOrigin, kDirectoryNode);
+  client_.release_lock(holder);
+  expect_grants_in_order();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachVersion, ForwardedRequestTest, testing::Values(8, 9));
 
 }  // namespace
 }  // namespace interlock::simulator

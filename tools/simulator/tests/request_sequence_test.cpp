@@ -108,10 +108,16 @@ TEST_F(RequestSequenceTest, FailureCancelsLaterRequests) {
   EXPECT_EQ(cluster_.try_lock(2, "d", Mode::EX), StatusCode::ok);
 }
 
-// LOCK-17. Both grants of the first sequence wait for the lock log, and the crash voids one.
-TEST_F(RequestSequenceTest, VoidGrantDoesNotWaitBehindAnotherSequence) {
+// LOCK-17. Both grants of the first sequence wait for the lock log, and the crash voids one. The
+// parameter tells whether a conversion then goes ahead of that request.
+class VoidSequenceGrantTest : public RequestSequenceTest,
+                              public testing::WithParamInterface<bool> {};
+
+TEST_P(VoidSequenceGrantTest, DoesNotWaitWhileItHoldsLaterName) {
   FaultInjector& injector = cluster_.get_injector();
   const std::set<std::string> names{"@1/customer", "@3/seat"};
+  ClientLock& converter =
+      cluster_.acquire_lock(cluster_.begin_transaction(0), "@1/customer", Mode::NL);
   cluster_.get_network().hold_link(0, 2);
   const std::vector<ClientLock*> first_locks =
       request_names(cluster_.begin_transaction(2), names, {.persistent = true});
@@ -119,16 +125,23 @@ TEST_F(RequestSequenceTest, VoidGrantDoesNotWaitBehindAnotherSequence) {
   const std::vector<ClientLock*> second_locks =
       request_names(cluster_.begin_transaction(3), names, {.persistent = true});
   cluster_.wait_until([&] { return second_locks[0]->is_queued(); });
+  if (GetParam()) {
+    cluster_.queue_conversion(converter, Mode::EX);
+  }
   injector.demote_node(2);
   cluster_.wait_until(
       [&] { return cluster_.get_engine(2).get_membership().get_view().is_demoted(2); });
   injector.crash_node(1, /*refuses_connections=*/true);
   cluster_.run_for(50ms);
   cluster_.get_network().release_link(0, 2);
-  EXPECT_EQ(cluster_.wait_for_outcome(*first_locks[0]), StatusCode::retryable);
+  EXPECT_EQ(cluster_.wait_for_outcome(*first_locks[0]),
+            GetParam() ? StatusCode::retryable : StatusCode::ok);
   client_.end_transaction(*first_locks[1]->transaction);
+  client_.release_lock(converter);
   EXPECT_EQ(cluster_.wait_for_outcome(*second_locks[1]), StatusCode::ok);
 }
+
+INSTANTIATE_TEST_SUITE_P(BehindConversion, VoidSequenceGrantTest, testing::Bool());
 
 TEST_F(RequestSequenceTest, OverlappingSequencesNeverDeadlock) {
   struct Session {
