@@ -125,6 +125,7 @@ ClientState& Dispatcher::add_client(std::shared_ptr<ClientChannel> channel,
                                });
   }
   context_.processes.add_client(*client);
+  context_.commit_numbers.add_client(*client);
   start_polling(*connection);
   free_client_ids_.pop_back();
   connections_[id] = std::move(connection);
@@ -468,6 +469,7 @@ std::size_t Dispatcher::run_round() {
   ClientState& client = connection.client;
   client.publish_stop(NodeState::fenced, reason);
   context_.commit_numbers.collect_number(client);
+  context_.commit_numbers.remove_client(client);
   context_.publisher.transfer_client_locks(client);
   context_.active_sessions.remove_client(client);
   client.is_closed = true;

@@ -403,6 +403,10 @@ bool run_on_engine_thread(Node& node, const std::function<void(const OperationRu
   return HandleAccess::get_runtime(node).run_client_calls(function);
 }
 
+void forward_commit_numbers(Node& node, std::uint32_t process_id) {
+  HandleAccess::get_runtime(node).forward_commit_numbers(static_cast<pid_t>(process_id));
+}
+
 void attach_process(Node& node, posix::FileDescriptor socket, std::string_view lockspace) {
   HandleAccess::get_runtime(node).attach_process(std::move(socket), lockspace);
 }

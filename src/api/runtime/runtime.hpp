@@ -45,6 +45,10 @@ class Runtime {
 
   posix::ThreadGroup& get_threads() { return *threads_; }
 
+  void forward_commit_numbers(pid_t process_id) {
+    loop_.get_dispatcher().get_context().commit_numbers.forward_process_numbers(process_id);
+  }
+
   void begin_leave() { loop_.request_leave(); }
   // Implements Node::leave(). Returns once the engine thread has exited.
   Status leave();

@@ -22,6 +22,10 @@ Result<Node> open_server_node(const std::filesystem::path& config_path, NodeId i
 void attach_process(Node& node, posix::FileDescriptor socket,
                     std::string_view lockspace = kDefaultLockspaceName);
 
+// The next end of a lock of `node` also passes on the commit numbers that the attached handles of
+// that process have issued. Thread-safe.
+void forward_commit_numbers(Node& node, std::uint32_t process_id);
+
 // Returns a handle in a named lockspace, whose locks last as long as `node`. The caller checks the
 // users of its own clients. Where a function of this file needs an opened node, it takes `node`.
 Result<Node> open_server_lockspace(Node& node, LockspaceId lockspace);

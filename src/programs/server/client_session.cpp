@@ -253,6 +253,9 @@ void ClientSession::confirm_sent_exchanges() {
 }
 
 void ClientSession::close() {
+  if (server_.service) {
+    forward_commit_numbers(server_.service->node, process_id_);
+  }
   record_lock_loss();
   is_closed_ = true;
   unsent_exchanges_.clear();

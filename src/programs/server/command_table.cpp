@@ -215,6 +215,7 @@ Progress run_command(ClientSession& session, Arguments arguments) {
     if (!server.service) {
       return refuse_command(session, *command, StatusCode::retryable, RetryCause::not_member);
     }
+    forward_commit_numbers(server.service->node, session.get_process_id());
     // The engine checks the user of ATTACH.
     if (command->run != run_attach) {
       if (const Status status = session.get_lockspace().use_lockspace();
