@@ -20,11 +20,7 @@ bool is_shared_path(const char* path) { return *path != '\0' && is_on_shared_dis
 // statement.
 int interrupt_statement(void* argument) {
   auto* const connection = static_cast<sqlite3*>(argument);
-  if (!has_unmarked_step(connection) || is_executing(connection, "rollback") ||
-      is_executing(connection, "begin")) {
-    return 0;
-  }
-  return report_error(SQLITE_INTERRUPT, "main", kReopenMessage);
+  return has_unmarked_step(connection) ? report_error(SQLITE_INTERRUPT, "main", kReopenMessage) : 0;
 }
 
 // A commit hook.

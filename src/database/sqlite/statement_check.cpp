@@ -21,6 +21,7 @@ struct ThreadCheckState {
   // The trace callback has checked the start of this connection's executing statement, which has
   // not returned to the program since.
   sqlite3* traced_handle = nullptr;
+  const void* traced_statement = nullptr;
   // The shared files of listed_handle, while file_list_generation equals listed_generation.
   sqlite3* listed_handle = nullptr;
   std::uint64_t listed_generation = 0;
@@ -47,12 +48,14 @@ std::span<DatabaseFile* const> get_shared_files(sqlite3* handle) {
 }
 
 // Returns false, after it has reported the cause, if the executing statement must fail.
-bool may_use_caches(sqlite3* handle) noexcept try {
+// `statement` is null if it is unknown.
+bool may_use_caches(sqlite3* handle, sqlite3_stmt* statement) noexcept try {
   const std::span files = get_shared_files(handle);
   // try_verify_cache() may run a busy handler, which may use another connection.
   return std::ranges::all_of(files, &DatabaseFile::is_cache_protected) ||
-         count_running_statements(handle) <= 1 || count_executing_statements(handle) != 1 ||
-         is_executing_transaction_control(handle) ||
+         count_running_statements(handle) <= 1 ||
+         (statement != nullptr ? is_transaction_control(statement)
+                               : is_executing_only_transaction_control(handle)) ||
          std::ranges::all_of(std::vector(files.begin(), files.end()),
                              &DatabaseFile::try_verify_cache);
 } catch (const std::exception& error) {
@@ -60,14 +63,20 @@ bool may_use_caches(sqlite3* handle) noexcept try {
   return false;
 }
 
-int handle_trace_event(unsigned type, void* argument, void* statement, void* text) noexcept {
+// A nested statement and a trigger, whose text is a comment, share the check of their statement.
+int handle_trace_event(unsigned type, void* argument, void* subject, void* text) noexcept {
   auto* const handle = static_cast<sqlite3*>(argument);
+  auto* const statement = static_cast<sqlite3_stmt*>(subject);
+  ThreadCheckState& state = check_state;
   if (type != SQLITE_TRACE_STMT) {
-    check_state.traced_handle = nullptr;
-  } else if (!may_use_caches(handle)) {
+    state.traced_handle = statement == state.traced_statement ? nullptr : state.traced_handle;
+  } else if (text != sqlite3_sql(statement)) {
+    return 0;
+  } else if (may_use_caches(handle, statement)) {
+    state.traced_handle = handle;
+    state.traced_statement = statement;
+  } else {
     sqlite3_interrupt(handle);
-  } else if (text == sqlite3_sql(static_cast<sqlite3_stmt*>(statement))) {  // Not a trigger.
-    check_state.traced_handle = handle;
   }
   return 0;
 }
@@ -75,7 +84,7 @@ int handle_trace_event(unsigned type, void* argument, void* statement, void* tex
 // Nothing tells the start of an untraced statement from the next step of a cursor.
 int check_untraced_progress(void* argument) noexcept {
   auto* const handle = static_cast<sqlite3*>(argument);
-  return check_state.traced_handle == handle || may_use_caches(handle) ? 0 : 1;
+  return check_state.traced_handle == handle || may_use_caches(handle, nullptr) ? 0 : 1;
 }
 
 }  // namespace

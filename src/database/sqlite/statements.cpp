@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <string_view>
 
 namespace interlock::sqlite {
@@ -130,8 +131,11 @@ void mark_executing_steps(sqlite3* connection) {
 
 bool has_unmarked_step(sqlite3* connection) {
   return count_executing_if(connection, [](sqlite3_stmt* statement) {
-           return sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_RUN, /*resetFlg=*/0) != 0 ||
-                  sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, /*resetFlg=*/0) != 0;
+           return (sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_RUN, /*resetFlg=*/0) != 0 ||
+                   sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, /*resetFlg=*/0) !=
+                       0) &&
+                  !starts_with_keyword(statement, "begin") &&
+                  !starts_with_keyword(statement, "rollback");
          }) != 0;
 }
 
@@ -141,10 +145,14 @@ bool is_executing(sqlite3* connection, const char* keyword) {
          }) != 0;
 }
 
-bool is_executing_transaction_control(sqlite3* connection) {
+bool is_transaction_control(sqlite3_stmt* statement) {
   return std::ranges::any_of(
       std::array{"begin", "commit", "end", "rollback", "savepoint", "release"},
-      [=](const char* keyword) { return is_executing(connection, keyword); });
+      [=](const char* keyword) { return starts_with_keyword(statement, keyword); });
+}
+
+bool is_executing_only_transaction_control(sqlite3* connection) {
+  return count_executing_if(connection, std::not_fn(is_transaction_control)) == 0;
 }
 
 // These statements enable autocommit mode before they commit.

@@ -22,6 +22,8 @@ struct Activity {
 
 // A statement is *running* from its first step to its end, and *executing* unless it has a current
 // row. A second executing one is *nested*: it serves a virtual table, a function or a schema load.
+// A statement that awaits its next step after SQLITE_BUSY cannot be told from an executing one. So
+// no check of a cache may be omitted because some executing statement needs none.
 Activity get_activity(sqlite3* connection);
 std::size_t count_running_statements(sqlite3* connection);
 std::size_t count_running_writers(sqlite3* connection);
@@ -29,13 +31,15 @@ std::size_t count_executing_statements(sqlite3* connection);
 
 // Marks the current step of each executing statement, by a reset of two of its counters.
 void mark_executing_steps(sqlite3* connection);
-// Whether a statement executes a step that has begun after the last such call.
+// Whether a statement other than BEGIN and ROLLBACK executes a step that has begun after the last
+// such call.
 bool has_unmarked_step(sqlite3* connection);
 
 // Whether an executing statement starts with `keyword`, in any letter case.
 bool is_executing(sqlite3* connection, const char* keyword);
-// Whether an executing statement begins or ends a transaction or a savepoint.
-bool is_executing_transaction_control(sqlite3* connection);
+// Whether `statement` begins or ends a transaction or a savepoint.
+bool is_transaction_control(sqlite3_stmt* statement);
+bool is_executing_only_transaction_control(sqlite3* connection);
 // Whether COMMIT or the outermost RELEASE is committing.
 bool is_in_commit_statement(sqlite3* connection);
 // Whether `PRAGMA integrity_check` or `quick_check` may be executing.
