@@ -129,7 +129,7 @@ int open_file(sqlite3_vfs* vfs, const char* path, sqlite3_file* handle, int flag
 }
 
 int delete_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
-  return run_deletion(path, must_sync, [=] {
+  const auto delete_path = [=] {
     if (SubstituteSuperJournal::has_path(path)) {
       SubstituteSuperJournal::delete_file();
       return SQLITE_OK;
@@ -137,7 +137,8 @@ int delete_file(sqlite3_vfs* vfs, const char* path, int must_sync) {
     return is_journal_on_shared_disk(path)
                ? SQLITE_OK
                : get_local_vfs(vfs)->xDelete(get_local_vfs(vfs), path, must_sync);
-  });
+  };
+  return run_deletion(path, must_sync, std::cref(delete_path));  // A copy would need memory.
 }
 
 int check_access(sqlite3_vfs* vfs, const char* path, int flags, int* result) {

@@ -100,10 +100,12 @@ void LockClient::convert_down(LockId lock, Mode mode, const RequestOptions& opti
   ++pending_count_;
 }
 
-void LockClient::release_lock(LockId lock) noexcept {
+void LockClient::release_lock(LockId lock) noexcept try {
   if (lock != LockId::none) {
     std::ignore = queue_.release(lock, {}, nullptr);  // It fails only if the lock has ended.
   }
+} catch (const std::bad_alloc&) {
+  // Either the message of that failure needed the memory, or the handle has stopped.
 }
 
 void LockClient::submit_request(Transaction* transaction, LockRequest& request,

@@ -25,6 +25,16 @@ void PageLocks::begin_transaction(bool may_write) {
 }
 
 void PageLocks::end_transaction() noexcept {
+  try {
+    release_pages();
+  } catch (const std::bad_alloc&) {
+    transaction_ = {};  // Its destructor needs no memory, and invalidates the values.
+  }
+  held_pages_ = decltype(held_pages_)();  // clear() would keep a large transaction's buckets.
+  write_pages_.clear();
+}
+
+void PageLocks::release_pages() {
   ReleaseOptions options;
   for (const auto& [page, held] : held_pages_) {
     options.invalidate_value |= held.mode == Mode::EX;
@@ -34,8 +44,6 @@ void PageLocks::end_transaction() noexcept {
     }
   }
   std::ignore = transaction_.end(options);  // It fails only if the locks have ended.
-  held_pages_ = decltype(held_pages_)();    // clear() would keep a large transaction's buckets.
-  write_pages_.clear();
 }
 
 void PageLocks::record_conflict(std::span<const PageId> pages) {

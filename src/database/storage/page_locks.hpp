@@ -69,6 +69,7 @@ class PageLocks {
                                      const BusyHandler& busy_handler = {});
   void lower_lock(LockedPage& page, Mode mode, const RequestOptions& options = {});
   void lock_contended_page(PageId page);
+  void release_pages();
   void lower_contention_score(PageId page);
   void wait_for_readers(std::span<const PageId> pages);
   void record_grant(PageId page, const LockRequest& request);
