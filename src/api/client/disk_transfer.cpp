@@ -1,5 +1,8 @@
 #include "client/disk_transfer.hpp"
 
+#include <fmt/core.h>
+
+#include "base/retry_cause.hpp"
 #include "protocol/validation.hpp"
 
 namespace interlock::detail {
@@ -16,9 +19,11 @@ Result<DiskTransfer> DiskTransfer::create(Client& client, const DiskCall& call) 
   if (!client.is_attached()) {
     transfer.operation_.lock = encode_context(call.buffer.data());
   } else if (size != 0) {
-    transfer.map_shared_buffer(client);
+    INTERLOCK_RETURN_IF_ERROR(transfer.map_shared_buffer(client));
     if (call.type == OperationType::write_disk) {
-      std::ranges::copy(call.buffer, transfer.shared_buffer_.begin());
+      std::ranges::copy(call.buffer, std::exchange(transfer.shared_buffer_, {}).begin());
+      transfer.mapping_ = {};  // The node has the file.
+      transfer.mapping_count_.reset();
     }
   }
   return transfer;
@@ -32,7 +37,7 @@ void DiskTransfer::finish_read() const {
   }
 }
 
-void DiskTransfer::map_shared_buffer(Client& client) {
+Status DiskTransfer::map_shared_buffer(Client& client) {
   // A block never leaves the pool. Under RLIMIT_FSIZE, threads and queues may need all of them.
   if (buffer_.size() <= kBlockSize && client.get_segment().get_block_count() == kMaxBlockCount) {
     block_slot_ = {client.get_disk_blocks().borrow_slot(), SlotReturner{&client}};
@@ -43,12 +48,18 @@ void DiskTransfer::map_shared_buffer(Client& client) {
     }
     operation_.transaction = *block_slot_;
     shared_buffer_ = {&client.get_segment().get_block<std::byte>(*block_slot_), buffer_.size()};
-    return;
+    return {};
+  }
+  mapping_count_.reset(&get_process_state().disk_mapping_count);
+  if (++*mapping_count_ > kMaxMappingCount) {
+    return {RetryCause::limit,
+            fmt::format("{} disk reads of this process await a poll", kMaxMappingCount)};
   }
   const posix::FileDescriptor file = posix::create_memory_file("interlock-buffer", buffer_.size());
   mapping_ = posix::MemoryMapping(file.get(), buffer_.size());
   shared_buffer_ = mapping_.get_bytes();
   operation_.lock = client.pass_descriptor(file.get());
+  return {};
 }
 
 void DiskTransfer::SlotReturner::operator()(const std::uint32_t* slot) const {

@@ -36,12 +36,20 @@ class DiskTransfer {
     Client* client;
   };
 
-  void map_shared_buffer(Client& client);
+  struct CountDecrementer {
+    void operator()(std::atomic<std::size_t>* count) const { --*count; }
+  };
+
+  // Half of what a process may have by default.
+  static constexpr std::size_t kMaxMappingCount = 32768;
+
+  Status map_shared_buffer(Client& client);
 
   Operation operation_;
   std::span<std::byte> buffer_;
   std::span<std::byte> shared_buffer_;
   std::unique_ptr<std::uint32_t, SlotReturner> block_slot_;
+  std::unique_ptr<std::atomic<std::size_t>, CountDecrementer> mapping_count_;  // Has mapping_.
   posix::MemoryMapping mapping_;
 };
 

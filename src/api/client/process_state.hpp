@@ -14,9 +14,10 @@ class CommitNumberIssuer;
 // Thread-safe.
 struct ProcessState {
   posix::ProcessIdentity identity;
-  ProcessState* parent_state = nullptr;       // It stays reachable, and is never used.
-  std::uint64_t token = 0;                    // Random, and not 0. See ProcessTable.
-  std::atomic<std::size_t> issuer_count = 0;  // Each client has one.
+  ProcessState* parent_state = nullptr;             // It stays reachable, and is never used.
+  std::uint64_t token = 0;                          // Random, and not 0. See ProcessTable.
+  std::atomic<std::size_t> issuer_count = 0;        // Each client has one.
+  std::atomic<std::size_t> disk_mapping_count = 0;  // See DiskTransfer.
   std::mutex mutex;
   std::vector<CommitNumberIssuer*> issuers;  // Guarded by `mutex`.
   // See Client::get_write_count(). Each write changes it, so it has a cache line of its own.
