@@ -7,10 +7,13 @@ from interlock.core.call import Call, Steps
 from interlock.core.client_calls import check_active, end_transaction, run_query, wait_for_begin
 from interlock.core.protocol import Protocol
 from interlock.core.query_calls import LockDetails, parse_locks
+from interlock.core.resp import ENCODING_ERRORS
 from interlock.core.state import NO_OWNER, LockState, RequestState, TransactionState
 from interlock.errors import CommandError, ConflictError, TryAgainError
 from interlock.key_range import parse_range
 from interlock.modes import Mode
+
+_REFUSAL_ERRORS = (*ENCODING_ERRORS, ConflictError, TryAgainError)
 
 
 @dataclass(frozen=True)
@@ -33,7 +36,7 @@ def prepare_transaction(transaction: TransactionState, global_id: str | bytes) -
             yield from check_active(transaction)
             yield ("TXN.PREPARE", global_id)
             transaction.is_prepared = True
-        except (CommandError, ConflictError, TryAgainError) as error:
+        except _REFUSAL_ERRORS as error:
             if not isinstance(error, TryAgainError) or error.cause == "limit":
                 transaction.unrefused_prepare_count -= 1
             raise

@@ -5,7 +5,7 @@ from collections import OrderedDict, deque
 from typing import Any
 
 from interlock.core.call import Call, Steps
-from interlock.core.resp import Argument, MessageParser, Push, encode_command
+from interlock.core.resp import ENCODING_ERRORS, Argument, MessageParser, Push, encode_command
 from interlock.core.state import BlockState, LockState, TransactionState, Waiters
 from interlock.errors import (
     CancelledError,
@@ -170,14 +170,18 @@ class Protocol:
         steps, call.waiters = call.steps, None
         assert steps is not None
         try:
-            step = steps.throw(reply) if isinstance(reply, InterlockError) else steps.send(reply)
+            step = steps.throw(reply) if isinstance(reply, Exception) else steps.send(reply)
             if not call.is_abandoned:
                 if not isinstance(step, tuple):
                     call.waiters = step
                     step[call] = None
                 elif self.close_reason is None:
-                    self.output += encode_command(*step)
-                    self._calls_awaiting_replies.append(call)
+                    try:
+                        self.output += encode_command(*step)
+                    except ENCODING_ERRORS as error:
+                        self._resume_call(call, error)  # Its steps undo what they have changed.
+                    else:
+                        self._calls_awaiting_replies.append(call)
                 else:
                     self._resume_call(call, ConnectionClosedError(self.close_reason))
                 return
