@@ -8,6 +8,7 @@
 
 #include "base/status_macros.hpp"
 #include "cli/command.hpp"
+#include "cli/decimal_option.hpp"
 #include "cluster/local_cluster.hpp"
 #include "posix/signals.hpp"
 
@@ -176,12 +177,14 @@ Status run_cluster(const ClusterOptions& options) {
 CommandRunner define_cluster_command(CLI::App& command) {
   auto options = std::make_shared<ClusterOptions>();
   command.add_option("--nodes", options->node_count, "The number of nodes")
+      ->transform(remove_leading_zeros)
       ->type_name("N")
       ->check(CLI::Range(std::size_t{1}, kMaxNodeCount))
       ->required();
   command
       .add_option("--voters", options->voter_count,
                   "1 for the disk service, or 3 for voters and a file that the nodes open directly")
+      ->transform(remove_leading_zeros)
       ->type_name("COUNT")
       ->check(CLI::IsMember({std::size_t{1}, kVoterCount}))
       ->capture_default_str();

@@ -4,6 +4,7 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
+#include "cli/decimal_option.hpp"
 #include "config/cluster_config.hpp"
 
 namespace interlock::cli {
@@ -169,6 +170,7 @@ CommandRunner define_init_command(CLI::App& command) {
       ->required();
   command.add_option("--disk-size", options->disk_size, "Bytes of user data, such as 10GiB")
       ->transform(CLI::AsSizeValue(true))
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(kMinDiskSize, kMaxDiskSize))
       ->excludes(san)
       ->capture_default_str();
@@ -180,6 +182,7 @@ CommandRunner define_init_command(CLI::App& command) {
       .add_option("--metrics-port", options->metrics_port,
                   "Serve Prometheus metrics on this port of each node, and the next port of the "
                   "disk or of each voter")
+      ->transform(remove_leading_zeros)
       ->type_name("PORT");
   return [options] { return report_status(initialize_cluster(*options)); };
 }

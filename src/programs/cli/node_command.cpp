@@ -1,5 +1,6 @@
 // `interlock node`: runs one node, and serves its socket.
 #include "cli/command.hpp"
+#include "cli/decimal_option.hpp"
 #include "server/node_server.hpp"
 
 namespace interlock::cli {
@@ -13,6 +14,7 @@ CommandRunner define_node_command(CLI::App& command) {
   auto options = std::make_shared<Options>();
   add_config_option(command, options->config_file);
   command.add_option("--id", options->node_id, "The node's ID in the configuration file")
+      ->transform(remove_leading_zeros)
       ->type_name("I")
       ->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1))
       ->required();

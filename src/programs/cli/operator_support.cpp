@@ -8,6 +8,7 @@
 #include "admin/node_exchange.hpp"
 #include "base/text.hpp"
 #include "cli/acceptance_survey.hpp"
+#include "cli/decimal_option.hpp"
 #include "protocol/lockspace_access.hpp"
 
 namespace interlock::cli {
@@ -52,6 +53,7 @@ CommandRunner define_operator_command(CLI::App& command, OperatorOptions& option
   add_config_option(command, options.config_file);
   add_json_flag(command, options.is_json);
   command.add_option("--timeout", options.timeout_ms, "How long a node or the disk may be silent")
+      ->transform(remove_leading_zeros)
       ->type_name("MS")
       ->check(CLI::Range(1, 600'000))
       ->capture_default_str();
@@ -70,6 +72,7 @@ CommandRunner define_operator_command(CLI::App& command, OperatorOptions& option
 void add_limit_option(CLI::App& command, std::uint32_t& limit, std::uint32_t max_limit,
                       const std::string& description) {
   command.add_option("--limit", limit, description)
+      ->transform(remove_leading_zeros)
       ->type_name("COUNT")
       ->check(CLI::Range(1U, max_limit))
       ->capture_default_str();

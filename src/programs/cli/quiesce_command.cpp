@@ -12,6 +12,7 @@
 #include "admin/client/upgrade_checks.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/operator_support.hpp"
 #include "membership/record_changes.hpp"
 #include "posix/clock.hpp"
@@ -296,10 +297,12 @@ CommandRunner define_quiesce_command(CLI::App& command) {
   CLI::Option* const local_flag = command.add_flag(
       "--local", options->is_local, "Proceed only if the member serves its socket on this host");
   command.add_option("--voter", options->voter_id, "Instead, check that this voter may stop")
+      ->transform(remove_leading_zeros)
       ->type_name("ID")
       ->check(CLI::Range(std::size_t{0}, kVoterCount - 1))
       ->excludes(node_option, force_flag, local_flag);
   command.add_option("--wait", options->wait_ms, "How long to wait until nothing is left")
+      ->transform(remove_leading_zeros)
       ->type_name("MS")
       ->check(CLI::Range(0, 86'400'000))
       ->capture_default_str();

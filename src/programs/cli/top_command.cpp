@@ -7,6 +7,7 @@
 
 #include "admin/client/activity_report.hpp"
 #include "admin/client/diagnosis.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/operator_support.hpp"
 #include "posix/signals.hpp"
 
@@ -129,12 +130,14 @@ CommandRunner define_top_command(CLI::App& command) {
   CommandRunner runner = define_operator_command(
       command, *options, [options](ClusterClient& client) { return run_top(*options, client); });
   command.add_option("--interval", options->interval_ms, "The time between samples")
+      ->transform(remove_leading_zeros)
       ->type_name("MS")
       ->check(CLI::Range(100, 3'600'000))
       ->capture_default_str();
   command
       .add_option("--count", options->sample_count,
                   "The samples to show, or 0 for no end; by default 0 on a terminal, and else 1")
+      ->transform(remove_leading_zeros)
       ->type_name("COUNT");
   add_limit_option(command, options->limit, kMaxTopLimit,
                    "The most requested resources, and the longest queues, to list");

@@ -6,6 +6,7 @@
 #include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
 #include "cli/accepted_record.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/operator_support.hpp"
 #include "membership/lockspace_changes.hpp"
 #include "posix/descriptor_limit.hpp"
@@ -52,6 +53,7 @@ CommandRunner define_voter_command(CLI::App& command) {
   auto options = std::make_shared<VoterOptions>();
   add_config_option(command, options->config_file);
   command.add_option("--id", options->id, "The voter's ID in the configuration")
+      ->transform(remove_leading_zeros)
       ->type_name("ID")
       ->check(CLI::Range(std::size_t{0}, kVoterCount - 1))
       ->required();
@@ -201,6 +203,7 @@ CommandRunner define_reset_voters_command(CLI::App& command) {
   command
       .add_option("--highest-token", *highest_token,
                   "The highest fencing token that your storage has seen; needed if no node runs")
+      ->transform(remove_leading_zeros)
       ->type_name("TOKEN")
       ->check(CLI::NonNegativeNumber);
   auto accepts_lost_settings = std::make_shared<bool>();
