@@ -68,12 +68,19 @@ std::unique_ptr<voter::QuorumArbiter> open_current_voters(ClusterConfig config) 
   return voter::open_quorum_arbiter(config);
 }
 
+std::unique_ptr<shared_storage::DataStore> open_node_store(const ClusterConfig& config,
+                                                           NodeId node) {
+  auto store = open_data_store(config, config.find_node(node)->fence_action == FenceAction::off);
+  store->discard_failed_writes();
+  return store;
+}
+
 }  // namespace
 
 StampedBackend::StampedBackend(const ClusterConfig& config, NodeId node,
                                std::function<void()> report_admission)
     : lease_period_(config.timing.lease_period),
-      store_(open_data_store(config, config.find_node(node)->fence_action == FenceAction::off)),
+      store_(open_node_store(config, node)),
       voters_(open_current_voters(config)),
       stamper_(config, node, *store_, *voters_, std::move(report_admission)) {
   if (config.disk.backend == DiskBackend::san) {

@@ -96,6 +96,15 @@ class DeviceStore final : public shared_storage::DataStore {
         fence_ ? &*fence_ : nullptr, area, member);
   }
 
+  // Linux keeps the page of a failed write in its cache, as a clean one, and reports the error only
+  // to the descriptions that were open then.
+  void discard_failed_writes() override {
+    const int error = fence_ ? ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED) : 0;
+    if (error != 0) {
+      throw std::system_error(error, std::generic_category(), "posix_fadvise");
+    }
+  }
+
   // With DiskBackend::san, membership runs the target's fence agent before anyone takes over.
   void fence_writer(MemberId target, CompletionCallback callback) override {
     if (fence_) {

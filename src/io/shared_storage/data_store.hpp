@@ -14,6 +14,8 @@ class DataStore : public DataFence {
  public:
   // Throws std::system_error.
   virtual std::unique_ptr<DataDevice> open_device(Area area, MemberId member) = 0;
+  // Later reads return no bytes whose write failed before the store was opened. Blocks.
+  virtual void discard_failed_writes() {}
 };
 
 class CompositeBackend final : public StorageBackend {
