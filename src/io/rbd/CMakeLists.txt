@@ -1,7 +1,8 @@
 interlock_add_component(rbd SOURCES module_loader.cpp
                         LIBRARIES interlock_config interlock_shared_storage ${CMAKE_DL_LIBS})
 target_compile_definitions(interlock_rbd PRIVATE INTERLOCK_RELEASE="${PROJECT_VERSION}")
-interlock_add_test(rbd SOURCES ceph_address_test.cpp crush_rule.cpp crush_rule_test.cpp
+interlock_add_test(rbd SOURCES ceph_address_test.cpp ceph_json_test.cpp crush_rule.cpp
+                               crush_rule_test.cpp
                    LIBRARIES interlock_rbd nlohmann_json::nlohmann_json)
 
 if(NOT INTERLOCK_BUILD_RBD AND NOT INTERLOCK_BUILD_TESTS)

@@ -8,6 +8,7 @@
 
 #include "base/text.hpp"
 #include "rbd/ceph_address.hpp"
+#include "rbd/ceph_json.hpp"
 #include "rbd/crush_rule.hpp"
 
 namespace interlock::rbd {
@@ -116,7 +117,7 @@ std::string CephConnection::send_monitor_command(const nlohmann::json& command) 
 }
 
 nlohmann::json CephConnection::run_monitor_command(std::string_view prefix) const {
-  return nlohmann::json::parse(send_monitor_command({{"prefix", prefix}, {"format", "json"}}));
+  return parse_ceph_json(send_monitor_command({{"prefix", prefix}, {"format", "json"}}));
 }
 
 // rados_blocklist_add() formats its command in the global C++ locale.

@@ -191,6 +191,13 @@ void RbdImage::write_bytes(Area area, std::uint64_t offset, std::string_view byt
   require_setting(std::cmp_equal(size, bytes.size()), "not shrink");
 }
 
+void RbdImage::allocate_stamp_area() const {
+  static constexpr std::array<char, 512> kZeros{};
+  std::uint64_t mismatch_offset = 0;
+  rbd_compare_and_write(get_handle(), kDataAreaOffset - kZeros.size(), kZeros.size(), kZeros.data(),
+                        kZeros.data(), &mismatch_offset, /*op_flags=*/0);
+}
+
 void RbdImage::visit_extents(std::uint64_t offset, std::uint64_t size,
                              std::function<void(std::uint64_t, std::uint64_t)> visit) const {
   const auto add_extent = [](std::uint64_t begin, std::size_t length, int exists, void* context) {

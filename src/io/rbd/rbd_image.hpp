@@ -23,7 +23,7 @@ constexpr std::uint64_t get_area_offset(shared_storage::Area area) {
   return area == shared_storage::Area::log ? 0 : kStampAreaOffset;
 }
 
-// This object has the ID of the image that a member has last used under the configured name.
+// This object has the ID of the image that was last created or written under the configured name.
 inline std::string get_image_id_object_name(const DiskConfig& config) {
   return "interlock_image." + config.rbd_image;
 }
@@ -50,6 +50,10 @@ class RbdImage final : public AreaAccess {
   void verify_watcher(const std::string& address) const;
   // As Snapshot::find_data_size().
   std::uint64_t find_data_size(std::uint64_t min_size);
+
+  // Extends the object of the stamps to its full size, so that a full pool refuses no stamp.
+  // Changes no byte, and ignores errors.
+  void allocate_stamp_area() const;
 
   // These three do not throw. The first returns 0 or a negative error number, and holds no writes.
   int create_snapshot(const std::string& name);

@@ -227,6 +227,7 @@ class ControlThread {
         return false;
       }
       connection.write_object(get_image_id_object_name(config.disk), image.get_id());
+      image.allocate_stamp_area();  // Version 0.5.0 did not do that at the image's creation.
       participant.emplace(connection, image, queue_, registry.get_object_name(get_node(member)),
                           member);
       ClientList::register_exit_handler();
