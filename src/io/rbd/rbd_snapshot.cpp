@@ -49,6 +49,10 @@ class RbdSnapshot final : public Snapshot {
     verify_image(image);
     image_id_ = image.get_id();
     fence_departed_writers();
+    for (NodeId node = 0; membership_.admits_older_release && node < kMaxNodeCount; ++node) {
+      later_incarnations_.push_back(
+          get_registry().list_later_incarnations(node, membership_.epoch));
+    }
     const std::vector<HoldReceipt> holds = request_receipts(SnapshotOperation::hold, kMaxHoldTime);
     const Status status = verify_receipts(holds, holds, "held its writes for the snapshot");
     may_exist_ = status.is_ok();
@@ -72,8 +76,9 @@ class RbdSnapshot final : public Snapshot {
   void verify_unchanged() override {
     // A removed snapshot reads as zeros.
     const RbdImage reopened(connection_, image_id_, name_);
-    for (NodeId node = 0; membership_.admits_older_release && node < kMaxNodeCount; ++node) {
-      if (get_registry().read_highest_incarnation(node) > membership_.epoch) {
+    for (NodeId node = 0; node < later_incarnations_.size(); ++node) {
+      if (get_registry().list_later_incarnations(node, membership_.epoch) !=
+          later_incarnations_[node]) {
         throw std::runtime_error(fmt::format(
             "node {} has joined during the copy. Until `interlock upgrade finalize`, a joiner may "
             "be of a release that writes into the snapshot. Repeat the backup",
@@ -135,6 +140,9 @@ class RbdSnapshot final : public Snapshot {
   const SnapshotMembership membership_;
   const std::string name_ = append_random_suffix("interlock-backup-");
   std::string image_id_;
+  // By node, from before the snapshot. They are those of commands, unless the record has changed,
+  // which the caller checks afterwards.
+  std::vector<std::vector<std::uint32_t>> later_incarnations_;
   bool may_exist_ = false;
   std::optional<RbdImage> snapshot_;
 };

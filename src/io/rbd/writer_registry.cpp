@@ -31,13 +31,16 @@ std::vector<MemberId> WriterRegistry::list_writers(NodeId node) const {
   return members;
 }
 
-std::uint32_t WriterRegistry::read_highest_incarnation(NodeId node) const {
+std::vector<std::uint32_t> WriterRegistry::list_later_incarnations(NodeId node,
+                                                                   std::uint32_t epoch) const {
   const NodeWriters content = read_writers(node);
-  std::uint32_t number = content.fenced_number;
+  std::vector<std::uint32_t> numbers{std::max(content.fenced_number, epoch)};
   for (const Writer& writer : content.writers) {
-    number = std::max(number, writer.incarnation_number);
+    if (writer.incarnation_number > epoch) {
+      numbers.push_back(writer.incarnation_number);
+    }
   }
-  return number;
+  return numbers;
 }
 
 WriterRegistry::NodeWriters WriterRegistry::update_writers(

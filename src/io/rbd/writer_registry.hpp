@@ -23,8 +23,9 @@ class WriterRegistry {
   std::string get_object_name(NodeId node) const;
   // Returns the registered incarnations of `node` that are not known to be blocklisted.
   std::vector<MemberId> list_writers(NodeId node) const;
-  // Returns the highest number that has been registered or fenced, or 0.
-  std::uint32_t read_highest_incarnation(NodeId node) const;
+  // Returns the fenced number, at least `epoch`, and then that of each writer above `epoch`. So the
+  // result changes for good when such an incarnation registers.
+  std::vector<std::uint32_t> list_later_incarnations(NodeId node, std::uint32_t epoch) const;
 
  private:
   struct Writer {
