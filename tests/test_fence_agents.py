@@ -11,7 +11,7 @@ import sys
 
 import pytest
 
-from support.cluster import run_interlock
+from support.cluster import TOLERANT_TIMING, run_interlock
 from support.lock_holder import start_holder
 from support.operator_commands import get_report, get_text, run_operator
 from support.waiting import TIMEOUT, wait_until
@@ -104,8 +104,10 @@ def start_with_holder(create_cluster):
     """Returns a function that starts 3 nodes, a holder on node 2 and a waiter on node 0."""
     holders = []
 
-    def start_cluster(agent="./agent", settings="", timing=TIMING):
+    def start_cluster(agent="./agent", settings="", timing=TIMING, protocol_version=None):
         cluster = create_cluster(3, timing)
+        if protocol_version is not None:
+            cluster.set_initial_protocol_version(protocol_version)
         configure_agents(cluster, agent, settings)
         cluster.start_disk()
         for node_id in range(2):
@@ -312,43 +314,92 @@ def test_idle_transaction_timeout_is_refused(create_cluster):
     assert result.returncode == 2 and "idle_transaction_timeout_ms must be 0" in result.stderr
 
 
-def move_node_to_other_host(cluster, holder):
-    """Stops node 2, and starts it at 127.0.0.3 with its options unchanged."""
+def stop_holder_and_node(cluster, holder):
     holder.kill()
     holder.wait()
     cluster.wait_for_pending_requests(0, 0)
     assert cluster.stop_node(2) == 0
-    head, tail = cluster.config_file.read_text().split("id = 2\n")
-    cluster.config_file.write_text(
-        head + "id = 2\n" + re.sub(r'address = "[^:]*', 'address = "127.0.0.3', tail, count=1))
-    cluster.spawn_node(2)
-    wait_for_log(cluster, 2, "still selects an earlier host")
-    assert "2" not in str(cluster.get_info(0)["member_ids"])
 
 
-def test_moved_node_joins_once_its_unchanged_options_are_confirmed(start_with_holder):
-    cluster, holder, _ = start_with_holder()
-    move_node_to_other_host(cluster, holder)
-    assert "`# host=127.0.0.3`" in cluster.read_log("node-2")
-    options_file = cluster.directory / "2.fence"
-    options = options_file.read_text()
-    options_file.write_text(options + "\n# host=127.0.0.3\n")
-    wait_for_join(cluster)
-    options_file.write_text(options)  # The other hosts need no confirmation.
+def spawn_on_machine(cluster, machine_id):
+    """Starts node 2 with `machine_id` in /etc/machine-id. Returns the label that it asks for."""
+    if not os.path.exists("/etc/machine-id"):
+        pytest.skip("this host has no /etc/machine-id to replace")
+    machine_file = cluster.directory / f"machine-{machine_id}"
+    machine_file.write_text(f"{machine_id}\n")
+    cluster.spawn_node(2, ("unshare", "--mount", "sh", "-c",
+                           'mount --bind "$0" /etc/machine-id && exec "$@"', machine_file))
+    label = f"# interlock_host=127.0.0.1/{machine_id}"
+    wait_for_log(cluster, 2, f"`{label}`")
+    return label
+
+
+def replace_options(cluster, options):
+    (cluster.directory / "new.fence").write_text(options)
+    (cluster.directory / "new.fence").rename(cluster.directory / "2.fence")
+
+
+@pytest.mark.bug("OPS-120")
+@pytest.mark.parametrize("version", [8, 9])
+def test_new_host_under_old_address_needs_its_label_on_each_host(start_with_holder, version):
+    cluster, holder, _ = start_with_holder(protocol_version=version)
+    old_options = (cluster.directory / "2.fence").read_text()
+    for machine_id in "34":  # The label of machine 3 is void on machine 4.
+        stop_holder_and_node(cluster, holder)
+        label = spawn_on_machine(cluster, machine_id)
+        assert "2" not in str(cluster.get_info(0)["member_ids"])
+        options = old_options.replace("2.power", f"{machine_id}.power") + f"\n{label}\n"
+        replace_options(cluster, options)
+        wait_for_join(cluster)
+    replace_options(cluster, old_options)  # As on a member whose copy was not updated.
     cluster.stop_node(2, signal.SIGKILL)
-    wait_until(lambda: read_power(cluster, 2) == "off", "the host is fenced")
-
-
-def test_member_with_options_of_previous_host_runs_no_agent(start_with_holder):
-    cluster, holder, _ = start_with_holder()
-    move_node_to_other_host(cluster, holder)
-    options_file = cluster.directory / "2.fence"
-    options = options_file.read_text()
-    options_file.write_text(options.replace("2.power", "3.power"))
-    wait_for_join(cluster)
-    options_file.write_text(options.replace(PASSWORD, "rotated"))
-    cluster.stop_node(2, signal.SIGKILL)
-    wait_for_fence_problem(cluster, "still selects an earlier host")
+    wait_for_fence_problem(cluster, "may select another host")
     assert not read_attempts(cluster)
-    options_file.write_text(options.replace("2.power", "3.power"))
-    wait_until(lambda: read_power(cluster, 3) == "off", "the new host is fenced")
+    replace_options(cluster, options)
+    wait_until(lambda: read_power(cluster, 4) == "off", "the new host is fenced")
+
+
+@pytest.mark.bug("OPS-120")
+def test_host_without_files_of_node_needs_label_after_loss_of_record(create_cluster):
+    cluster = create_cluster(3, TOLERANT_TIMING)
+    configure_agents(cluster, "./agent")
+    cluster.start_disk()
+    for node_id in range(3):
+        cluster.spawn_node(node_id)
+    wait_for_join(cluster)
+    for process in (*cluster.nodes.values(), cluster.disk):
+        process.terminate()
+        process.wait(TIMEOUT)
+    for path in (*cluster.directory.glob("node-2.*"), cluster.directory / "disk.img"):
+        path.unlink()
+    result = run_interlock("accept-image", "--format", "--highest-token", 0,
+                           "--config", cluster.config_file)
+    assert result.returncode == 0, result
+    cluster.start_disk()
+    run_operator(cluster, "confirm-fence", 2)
+    for node_id in range(3):
+        cluster.spawn_node(node_id)
+    wait_for_log(cluster, 2, "node 2 may have run on another host")
+
+
+@pytest.mark.bug("OPS-120")
+def test_new_host_under_old_address_does_not_replace_fence_of_old_host(create_cluster):
+    cluster = create_cluster(3, "[timing]\nsuspicion_timeout_ms = 3000\n")
+    configure_agents(cluster, "./agent")
+    cluster.start_disk()
+    for node_id in range(3):
+        cluster.spawn_node(node_id)
+    wait_for_join(cluster)
+    for node_id in range(3):
+        cluster.pause_node(node_id)
+    for node_id in range(3):
+        cluster.stop_node(node_id, signal.SIGKILL)
+    for node_id in range(2):
+        run_operator(cluster, "evict", node_id, "--keep-out")
+    label = spawn_on_machine(cluster, "3")
+    replace_options(cluster, f"status_file={cluster.directory}/3.power\n{label}\n")
+    wait_for_log(cluster, 2, "waiting for the fence of the previous incarnation")
+    wait_for_fence_problem(cluster, "confirm-fence 2")
+    assert not (cluster.directory / "3.power").exists()
+    run_operator(cluster, "confirm-fence", 2)
+    wait_until(lambda: cluster.get_info(2).get("incarnation"), "node 2 joins")

@@ -2,31 +2,26 @@
 
 This is the second case of [OPS-110](ops-110-wrong-host-fenced.md), found by a model-run tester. The operator changed a node's address and not its options. The agent later rebooted the old host, and the locks of the running new host moved.
 
-**Cause.** Nothing tied an options file to a host, and a clean leave erased all that the record had about the node's address.
+**Cause.** Nothing tied an options file to a host. For the same reason, a new host under the old address could replace the old host's fence by its own unfencing.
 
-**Fix.** The node's history in the record keeps its host, a digest of the options that select a host, and the same for its last eight hosts.
-**Invariant:** no agent runs with options that selected an earlier host of the node, unless the operator has confirmed them for the present one. One check covers the node's own unfencing, so that the error shows at the
-start and not at the first failure, and each member's fence, since the files are per host. The confirmation is the comment `# host=HOST`, which agents ignore and which counts only for that address.
+**Fix.** Options count for a host only with evidence for that host: the operator's label with its address and machine ID, or its own file that says it is the node's first.
+The incarnation's label is part of its `address_hash` in the record, and a member runs only options with the same label.
+**Invariant:** missing evidence causes a refusal. The record can only waive the label, by proving that the node has never joined.
+
+**The failed design** (b8ea0e5c, 240b6dc9) kept digests of the options of a node's last eight hosts in the record, and refused those. It needed evidence to refuse, so each gap was a double grant:
+a second move, a new host under the old address, a move before `upgrade finalize`, a lost record, and an old confirmation that became valid again. It also guessed which options select a host. It is deleted, with its field of the record.
 
 | Rejected option | Reason |
 |---|---|
-| A digest of the whole file | A rotated password or a new timeout would hide the omission, and the record would have a hash of a password. |
-| A history on each host | A new host has none, and the refusal would come only at the first failure. |
-| `interlock admit` as the confirmation | It also ends a keep-out, which is a usual step of a replacement. |
-| The machine ID in place of the address | Cloned images share it, and containers change it. |
+| A label in every options file | No node of 0.5.0 with a fence agent would start after its upgrade. |
+| A test that the target is silent after the agent | A hung host is silent too, and `fence_scsi` leaves it running. |
+| The DMI UUID in place of the machine ID | Only root can read it, and the unit has another user. |
+| `interlock admit` as the confirmation | It says nothing about each member's copy of the file. |
 
-**Side effects.**
+**Cost.** Each replacement needs the label on every host, and so do a renumbering, a new machine ID, a lost state directory, and a node that is added after 256 events.
+A member whose copy lacks the label shows that only at the node's first failure. After a crash of a labelled node and a rollback to 0.5.0, its restart does not replace the fence, since that release computes another hash.
 
-| Case | Behaviour |
-|---|---|
-| Another port on the same host | It is no move. |
-| A return to an earlier host | Its options are accepted again. |
-| A renumbered host, or the same `fence_scsi` key on a new one | The node waits for the comment. This is the cost. |
-| A mixed cluster, and a rollback to 0.5.0 | The record has no such field before `upgrade finalize`. Each member then adds its own, with one swap. |
-| No options file, or an unreadable one at a rejoin with `reboot` | No check, as before. |
+**Not detected.** [OPS-170](ops-170-unlabelled-edit.md), a wrong label, and a host that has both the address and the machine ID of its predecessor, as after a move of the system disk.
+The first start of this release takes the state files of 0.5.0 as proof of a first host, so it does not check a move before the upgrade.
 
-A model-run tester broke the first version twice. It kept one earlier digest, so after a second move a member rebooted the first host. And a node that had ever moved needed its options file for each rejoin, and not only for the first join on a host.
-
-**Not detected.** A move before `upgrade finalize` or together with the loss of the record, a new host under the old address, and selecting options that were edited after the old host's last join. In each, the record has nothing that tells the two hosts' options apart.
-
-**Tests.** `operations/replaced_host_is_not_fenced.py --unchanged-options --skip-step`, the last two of `test_fence_agents.py`, `TargetOptionsTest`, four cases of `HostFenceTest`, and the other cases of `pytest --bug OPS-120`.
+**Tests.** `pytest --bug OPS-120`, `LocalHostTest`, and `NamesHostLabelOfIncarnationToItsFenceAndToItsSuccessor`.

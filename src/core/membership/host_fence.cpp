@@ -3,10 +3,6 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
-#include <utility>
-
-#include "membership/node_history.hpp"
-
 namespace interlock {
 
 std::string describe_agent_outcome(std::uint32_t outcome) {
@@ -18,40 +14,31 @@ std::string describe_agent_outcome(std::uint32_t outcome) {
     case kAgentAbandoned:
       return "lost the node that ran it";
     case kAgentHostChanged:
-      return "was not started, since the configuration file is invalid or gives the node another "
-             "address, so its options may name a new host";
-    case kAgentOptionsStale:
-      return "was not started, since its fence_options_file still selects an earlier host of the "
-             "node";
+      return "was not started, since its options may select another host: their `# "
+             "interlock_host=` "
+             "line is not the one with which the node joined, or the configuration file is invalid "
+             "or gives the node another address";
     default:
       return fmt::format("exited with status {}", outcome);
   }
 }
 
-std::uint64_t hash_address(std::string_view address) {
-  return XXH3_64bits(address.data(), address.size());
+std::uint64_t hash_address(std::string_view address, std::string_view host_label) {
+  const std::uint64_t label_hash =
+      host_label.empty() ? 0 : XXH3_64bits(host_label.data(), host_label.size());
+  return XXH3_64bits(address.data(), address.size()) ^ (label_hash << 32);
 }
 
-FenceTarget make_fence_target(const MembershipRecord& record, const MembershipConfig& config,
-                              std::uint64_t options_digest) {
-  FenceTarget target = get_fence_target(record, config.node);
-  const std::uint64_t host_hash = hash_address(config.address.substr(0, config.address.rfind(':')));
-  std::vector<FenceHost>& former_hosts = target.former_hosts;
-  if (target.host.host_hash != host_hash) {
-    former_hosts.push_back(std::exchange(target.host, {host_hash}));
-  }
-  if (options_digest != 0) {
-    target.host.options_digest = options_digest;
-  }
-  // The driver has accepted `options_digest`, so the operator has confirmed it for this host.
-  std::erase_if(former_hosts, [=](const FenceHost& former) {
-    return former.host_hash == host_hash || former.options_digest == 0 ||
-           former.options_digest == options_digest;
-  });
-  if (former_hosts.size() > FenceTarget::kMaxFormerHostCount) {
-    former_hosts.erase(former_hosts.begin());
-  }
-  return target;
+bool matches_address(std::uint64_t address_hash, std::string_view address) {
+  return static_cast<std::uint32_t>(address_hash ^ hash_address(address)) == 0;
+}
+
+// A command that replaces the record adds a host fence for each node whose events it may lack.
+bool may_have_joined(const MembershipRecord& record, NodeId node) {
+  return find_host_fence(record, node) != nullptr || record.events.size() >= kMaxEventCount ||
+         std::ranges::any_of(record.events, [node](const MembershipEvent& event) {
+           return get_node(event.member) == node && get_incarnation_number(event.member) != 0;
+         });
 }
 
 bool is_host_fence_pending(const MembershipRecord& record, NodeId node) {

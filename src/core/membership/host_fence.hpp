@@ -14,18 +14,15 @@ inline constexpr std::uint32_t kAgentTimeout = 256;
 inline constexpr std::uint32_t kAgentNotStarted = 257;
 inline constexpr std::uint32_t kAgentAbandoned = 258;
 inline constexpr std::uint32_t kAgentHostChanged = 259;
-inline constexpr std::uint32_t kAgentOptionsStale = 260;
 
 // Asks the driver to run the fence agent of `node`: to unfence it if it is the local node, and
 // otherwise to fence it.
 struct AgentRequest {
   NodeId node = 0;
   MonotonicTime deadline;
-  std::uint64_t address_hash = 0;  // Of the incarnation to fence.
-  // Options with one of these digests select an earlier host of the node. The driver uses them only
-  // if they have the operator's confirmation for the present one.
-  std::vector<FenceHost> former_hosts;
-  bool is_new_host = false;  // The unfencing precedes the node's first join on this host.
+  // Of the incarnation to fence, or of the one whose fence the unfencing replaces, or 0.
+  std::uint64_t address_hash = 0;
+  bool may_have_joined = false;  // For an unfencing. See may_have_joined().
 };
 
 // Reported once no process of the attempt can run any more.
@@ -33,16 +30,18 @@ struct AgentResult {
   NodeId node = 0;
   std::uint32_t outcome = 0;  // 0 for success.
   std::string error;
-  std::uint64_t options_digest = 0;  // Of a successful unfencing. See FenceTarget.
+  std::string host_label;  // That of the options with which the local node was unfenced.
 };
 
 // Completes "the agent ...".
 std::string describe_agent_outcome(std::uint32_t outcome);
-std::uint64_t hash_address(std::string_view address);
-// Returns the fence target of the node of `config`, once it has joined `record` with options of
-// `options_digest`.
-FenceTarget make_fence_target(const MembershipRecord& record, const MembershipConfig& config,
-                              std::uint64_t options_digest);
+// Identifies the host of an incarnation. `host_label` is that of its fence options, and changes
+// only the upper half, so the record keeps the format and the values of earlier versions.
+std::uint64_t hash_address(std::string_view address, std::string_view host_label = {});
+// Whether `address_hash` is that of `address`, with any label.
+bool matches_address(std::uint64_t address_hash, std::string_view address);
+// Returns false only if `record` proves that no incarnation of `node` has existed.
+bool may_have_joined(const MembershipRecord& record, NodeId node);
 
 // Returns null if the newest incarnation of `node` had no fence agent, or left with no write lock.
 template <typename Record>

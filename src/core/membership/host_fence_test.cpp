@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-using Digests = std::vector<std::uint64_t>;
-
 constexpr std::size_t kNodeCount = 4;
 constexpr NodeMask kNodes = get_first_nodes(kNodeCount);
 constexpr Duration kTimeout = 5s;
@@ -34,7 +32,7 @@ class HostFenceTest : public MembershipTest {
     const Duration duration = is_unfencing ? cluster_.draw_duration(100ms) : agent_duration_;
     const bool fails = !is_unfencing && (failing_runners_ & get_node_bit(process.config.node)) != 0;
     const AgentResult result{request.node, duration >= limit ? kAgentTimeout : (fails ? 1 : 0), "",
-                             options_digest_};
+                             host_label_};
     last_request_ = request;
     cluster_.schedule(std::min(duration, limit), [this, &process, result, is_unfencing] {
       if (result.outcome == 0 && is_unfencing) {
@@ -83,26 +81,8 @@ class HostFenceTest : public MembershipTest {
     });
   }
 
-  std::vector<std::uint64_t> list_former_digests() const {
-    std::vector<std::uint64_t> digests;
-    std::ranges::transform(last_request_.former_hosts, std::back_inserter(digests),
-                           &FenceHost::options_digest);
-    return digests;
-  }
-
-  // Returns the former digests that the unfencing has got.
-  std::vector<std::uint64_t> restart_at_address(NodeId node, std::string address) {
-    cluster_.leave_nodes(get_node_bit(node));
-    expect_stable_members(kNodes & ~get_node_bit(node), 0);
-    MembershipConfig config = cluster_.make_config(node);
-    config.address = std::move(address);
-    cluster_.start_process(config);
-    expect_members_within(kNodes, 2s);
-    return list_former_digests();
-  }
-
   Duration agent_duration_ = 200ms;
-  std::uint64_t options_digest_ = 1;
+  std::string host_label_;
   AgentRequest last_request_;
   NodeMask failing_runners_ = 0;
   NodeMask unfenced_nodes_ = 0;
@@ -138,49 +118,6 @@ TEST_P(HostFenceTest, RunsNoAgentAfterLeaveWithoutWriteLock) {
   cluster_.leave_nodes(0x8);
   expect_stable_members(0x7, 0);
   EXPECT_EQ(unfenced_nodes_, kNodes);
-}
-
-TEST_P(HostFenceTest, NamesOptionsOfFormerHostToUnfencingAndFence) {
-  EXPECT_EQ(restart_at_address(3, "host-3:7001"), Digests{});
-  options_digest_ = 2;
-  EXPECT_EQ(restart_at_address(3, "other:7001"), Digests{1});
-  EXPECT_EQ(restart_at_address(3, "other:7001"), Digests{1});
-  last_request_ = {};
-  cluster_.kill_nodes(0x8);
-  expect_members_within(0x7, 4s);
-  EXPECT_EQ(list_former_digests(), Digests{1});
-}
-
-TEST_P(HostFenceTest, KeepsOptionsOfEachFormerHostUntilNodeReturnsToIt) {
-  options_digest_ = 2;
-  restart_at_address(3, "second:7000");
-  EXPECT_EQ(restart_at_address(3, "renumbered:7000"), (Digests{1, 2}));
-  options_digest_ = 3;
-  EXPECT_EQ(restart_at_address(3, "third:7000"), (Digests{1, 2}));
-  options_digest_ = 1;
-  EXPECT_EQ(restart_at_address(3, "host-3:7000"), (Digests{2, 3}));
-}
-
-TEST_P(HostFenceTest, FencesWithFormerOptionsThatUnfencingHasAccepted) {
-  EXPECT_EQ(restart_at_address(3, "other:7000"), Digests{1});
-  cluster_.kill_nodes(0x8);
-  expect_members_within(0x7, 4s);
-  EXPECT_EQ(list_former_digests(), Digests{});
-}
-
-TEST_P(HostFenceTest, StoresFenceTargetOnlyOnceProtocolVersionHasIt) {
-  cluster_.change_record([](MembershipRecord& record) {
-    record.protocol_version = kFenceTargetProtocolVersion - 1;
-    record.node_histories.clear();
-  });
-  cluster_.run_for(1s);
-  EXPECT_EQ(restart_at_address(3, "other:7000"), Digests{});
-  EXPECT_TRUE(cluster_.get_record().node_histories.empty());
-  cluster_.change_record([](auto& record) {
-    EXPECT_TRUE(raise_protocol_version(record, kFenceTargetProtocolVersion));
-  });
-  cluster_.run_for(1s);
-  EXPECT_EQ(restart_at_address(3, "third:7000"), Digests{1});
 }
 
 TEST_P(HostFenceTest, DelaysRejoinUntilAbandonedAgentHasEnded) {
@@ -232,6 +169,42 @@ TEST_P(HostFenceTest, AwaitsFenceOfPreviousHostAfterMove) {
   cluster_.start_process(config);
   cluster_.run_for(10s);
   expect_state(1, MemberState::joining, "waiting for the fence agent to fence");
+}
+
+TEST_P(HostFenceTest, StartsOnNewHostAfterCrashOfAllNodesAndConfirmation) {
+  cluster_.kill_nodes(kNodes);
+  MembershipConfig config = cluster_.make_config(1);
+  config.address = "another-host:7000";
+  cluster_.start_process(config);
+  cluster_.run_for(10s);
+  ended_members_.insert(get_fence(1).member);
+  cluster_.change_record([](auto& record) { EXPECT_TRUE(confirm_host_fence(record, 1)); });
+  expect_members_within(0x2, 10s);
+}
+
+TEST_P(HostFenceTest, NamesHostLabelOfIncarnationToItsFenceAndToItsSuccessor) {
+  EXPECT_FALSE(last_request_.may_have_joined);
+  cluster_.leave_nodes(0x8);
+  expect_stable_members(0x7, 0);
+  host_label_ = "db3/a";
+  cluster_.start_nodes(0x8);
+  expect_members_within(kNodes, 2s);
+  EXPECT_TRUE(last_request_.may_have_joined);
+  EXPECT_EQ(last_request_.address_hash, 0);
+  const std::string address = cluster_.make_config(3).address;
+  ASSERT_NE(hash_address(address, host_label_), hash_address(address));
+
+  cluster_.kill_nodes(kNodes);
+  cluster_.start_nodes(0x8);
+  cluster_.run_until([&] { return last_request_.address_hash != 0; });
+  EXPECT_EQ(last_request_.address_hash, hash_address(address, host_label_));
+  cluster_.start_nodes(0x7);
+  expect_members_within(kNodes, 20s);
+
+  last_request_ = {};
+  cluster_.kill_nodes(0x8);
+  expect_members_within(0x7, 4s);
+  EXPECT_EQ(last_request_.address_hash, hash_address(address, host_label_));
 }
 
 TEST_P(HostFenceTest, KeepsInvariantsUnderRandomFaults) {

@@ -3,8 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "membership/node_history.hpp"
-
 namespace interlock {
 
 void HostFencer::install_record(MonotonicTime now, const MembershipRecord& record, MemberId self) {
@@ -13,8 +11,7 @@ void HostFencer::install_record(MonotonicTime now, const MembershipRecord& recor
     Attempt& attempt = attempts_[node];
     if (fence.runner == self) {
       if (!std::exchange(attempt.is_started, true)) {
-        requests_.push_back({node, attempt.deadline, fence.address_hash,
-                             get_fence_target(record, node).former_hosts});
+        requests_.push_back({node, attempt.deadline, fence.address_hash});
       }
     } else if (fence.state != HostFenceState::pending || fence.runner != MemberId::none) {
       attempt = {};

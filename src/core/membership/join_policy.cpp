@@ -60,7 +60,10 @@ JoinDecision JoinPolicy::decide_join(MonotonicTime now, const MembershipRecord& 
   });
   if (auto reason = unfence_policy_.find_wait_reason(now, record, has_running_member)) {
     record_heartbeat_wait();
-    return {JoinAction::wait, std::move(*reason)};
+    const bool needs_eviction = !has_running_member &&
+                                record.find_member(config_.node) != nullptr &&
+                                unfence_policy_.needs_fence_of_member(record);
+    return {needs_eviction ? JoinAction::evict_previous : JoinAction::wait, std::move(*reason)};
   }
   return {};
 }

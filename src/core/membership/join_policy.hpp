@@ -16,6 +16,7 @@ namespace interlock {
 enum class JoinAction : std::uint8_t {
   join,
   wait,
+  evict_previous,  // And then wait. No member is left to make that incarnation's fence pending.
   fail,
 };
 

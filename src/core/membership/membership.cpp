@@ -7,7 +7,6 @@
 #include "base/check.hpp"
 #include "membership/event_text.hpp"
 #include "membership/membership_messages.hpp"
-#include "membership/node_history.hpp"
 #include "membership/record_changes.hpp"
 
 namespace interlock {
@@ -503,13 +502,19 @@ std::optional<MembershipRecord> MembershipAgent::propose_join(MonotonicTime now)
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
+  if (decision.action == JoinAction::evict_previous) {
+    lifecycle_.set_wait_reason(std::move(decision.reason));
+    const Eviction eviction{
+        proposal.find_member(config_.node)->id,
+        {.cause = EvictionCause::restarted, .heartbeat_age = heartbeats_.get_age(config_.node)}};
+    evict_members(proposal, {&eviction, 1}, eviction.member, get_wall_time(now));
+    return proposal;
+  }
   lifecycle_.set_wait_reason(
       "waiting for the disk service to commit the join; if this lasts, check the path's MTU");
   lifecycle_.record_join_proposal();
   add_member(proposal, config_, heartbeats_.get_age(config_.node), get_wall_time(now));
-  if (const auto target = unfence_policy_.find_new_fence_target(proposal)) {
-    store_fence_target(proposal, config_.node, *target);
-  }
+  unfence_policy_.store_host_label(proposal);
   return proposal;
 }
 
@@ -532,19 +537,12 @@ std::optional<MembershipRecord> MembershipAgent::propose_member_change(Monotonic
       get_record().epoch == retired_epoch_ && (get_record().drained_nodes & node_bit) != 0;
   const bool changes_retirement =
       (begins_retirement || ends_drain) && has_spare_epoch(get_record());
-  // The member has joined before `upgrade finalize`.
-  const std::optional<FenceTarget> fence_target =
-      unfence_policy_.find_new_fence_target(get_record());
-  if (!is_leaving && !changes_retirement && !fence_target && !is_epoch_obsolete &&
-      !ends_provisional_state && released_departures_.empty() && !is_eviction_due &&
-      !is_role_change_due && finished_departures_.empty() && repaired_departures_.empty() &&
-      claimed_departures_.empty()) {
+  if (!is_leaving && !changes_retirement && !is_epoch_obsolete && !ends_provisional_state &&
+      released_departures_.empty() && !is_eviction_due && !is_role_change_due &&
+      finished_departures_.empty() && repaired_departures_.empty() && claimed_departures_.empty()) {
     return std::nullopt;
   }
   MembershipRecord proposal = get_record();
-  if (fence_target) {
-    store_fence_target(proposal, config_.node, *fence_target);
-  }
   for (Departure& departure : proposal.departures) {
     if (std::ranges::count(claimed_departures_, departure.member) != 0) {
       departure.recoverer = get_self();

@@ -154,23 +154,13 @@ void validate_record(const MembershipRecord& record) {
   }
   for (const NodeHistory& history : record.node_histories) {
     require(history.node < kMaxNodeCount, "the node of a history is out of range");
-    require(record.protocol_version >= kFenceTargetProtocolVersion ||
-                history.fence_target.value == FenceTarget(),
-            "protocol_version is too low for its fence targets");
-    require(history.fence_target.value.former_hosts.size() <= FenceTarget::kMaxFormerHostCount,
-            "a node has too many former hosts");
   }
 }
 
 std::string encode_record(const MembershipRecord& record) {
-  // The bytes of a valid record are those that the release of its active version writes.
-  const bool has_fence_target = std::ranges::any_of(record.node_histories, [](const auto& history) {
-    return history.fence_target.value != FenceTarget();
-  });
+  // Without lockspaces, the bytes are those that the release of the active version writes.
   const std::uint32_t version =
-      std::max({record.protocol_version,
-                record.lockspaces.value == LockspaceTable() ? 0 : kLockspaceProtocolVersion,
-                has_fence_target ? kFenceTargetProtocolVersion : 0});
+      record.lockspaces.value == LockspaceTable() ? record.protocol_version : kAllVersions;
   std::string body = encode(record, version);
   if (sizeof(RecordHeader) + body.size() > kMaxRecordSize) {
     MembershipRecord shortened = record;

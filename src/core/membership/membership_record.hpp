@@ -15,7 +15,6 @@
 namespace interlock {
 
 inline constexpr std::uint32_t kRecordFormatVersion = 2;
-inline constexpr std::uint32_t kFenceTargetProtocolVersion = 9;
 inline constexpr std::size_t kMaxRecordTextSize = 300;  // A cluster ID or an address.
 inline constexpr std::size_t kMaxEventCount = 256;
 // With this many departures that need recovery, new members are provisional.
@@ -57,23 +56,6 @@ struct MemberEntry {
   bool is_demoted() const { return demotion_cause != DemotionCause::none; }
 };
 
-struct FenceHost {
-  std::uint64_t host_hash = 0;       // Of the address without its port.
-  std::uint64_t options_digest = 0;  // Of the agent's options that select a host, or 0 if unknown.
-
-  bool operator==(const FenceHost&) const = default;
-};
-
-// The hosts of a node with a fence agent. See host_fence.hpp.
-struct FenceTarget {
-  static constexpr std::size_t kMaxFormerHostCount = 8;
-
-  FenceHost host;                       // That of its newest incarnation.
-  std::vector<FenceHost> former_hosts;  // Oldest first.
-
-  bool operator==(const FenceTarget&) const = default;
-};
-
 // See node_history.hpp.
 struct NodeHistory {
   static constexpr std::size_t kRequiredFieldCount = 6;
@@ -85,7 +67,6 @@ struct NodeHistory {
   std::uint8_t promotion_level = 0;
   std::optional<WallTime> promotion_time;  // Absent if a demotion has followed.
   bool retired_flag = false;               // As in MemberEntry.
-  AddedField<9, FenceTarget> fence_target;
   UnknownFields unknown_fields;
 };
 

@@ -27,12 +27,8 @@ NodeHistory get_history(const MembershipRecord& record, NodeId node) {
   return history != record.node_histories.end() ? *history : NodeHistory{.node = node};
 }
 
-void erase_history(MembershipRecord& record, NodeId node) {
-  std::erase_if(record.node_histories, [node](const auto& entry) { return entry.node == node; });
-}
-
 void store_history(MembershipRecord& record, NodeHistory history) {
-  erase_history(record, history.node);
+  erase_node_history(record, history.node);
   record.node_histories.push_back(std::move(history));
 }
 
@@ -94,7 +90,7 @@ void record_eviction(MembershipRecord& record, NodeId node, const EvictionEviden
                      WallTime time) {
   if (evidence.cause == EvictionCause::operator_request ||
       evidence.cause == EvictionCause::incompatible_version) {
-    erase_backoffs(record, node);
+    erase_node_history(record, node);
     return;
   }
   NodeHistory history = get_history(record, node);
@@ -136,22 +132,8 @@ bool end_rejoin_backoff(MembershipRecord& record, NodeId node) {
   return true;
 }
 
-void erase_backoffs(MembershipRecord& record, NodeId node) {
-  const FenceTarget target = get_fence_target(record, node);
-  erase_history(record, node);
-  if (target != FenceTarget()) {
-    store_fence_target(record, node, target);
-  }
-}
-
-FenceTarget get_fence_target(const MembershipRecord& record, NodeId node) {
-  return get_history(record, node).fence_target.value;
-}
-
-void store_fence_target(MembershipRecord& record, NodeId node, const FenceTarget& target) {
-  NodeHistory history = get_history(record, node);
-  history.fence_target.value = target;
-  store_history(record, std::move(history));
+void erase_node_history(MembershipRecord& record, NodeId node) {
+  std::erase_if(record.node_histories, [node](const auto& entry) { return entry.node == node; });
 }
 
 }  // namespace interlock

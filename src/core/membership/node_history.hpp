@@ -1,6 +1,5 @@
-// What the record keeps across a node's incarnations: its fence target, and its backoffs if it
-// fails repeatedly. The backoffs compare the wall clocks of different hosts, so a wrong clock can
-// change a delay.
+// The backoffs of a node that fails repeatedly, which the record keeps across its incarnations.
+// They compare the wall clocks of different hosts, so a wrong clock can change a delay.
 #pragma once
 
 #include "membership/membership_record.hpp"
@@ -24,10 +23,6 @@ void record_demotion(MembershipRecord& record, NodeId node, WallTime time);
 void record_promotion(MembershipRecord& record, NodeId node, WallTime time);
 // Returns whether `node` had a backoff.
 bool end_rejoin_backoff(MembershipRecord& record, NodeId node);
-void erase_backoffs(MembershipRecord& record, NodeId node);
-
-FenceTarget get_fence_target(const MembershipRecord& record, NodeId node);
-// Requires kFenceTargetProtocolVersion.
-void store_fence_target(MembershipRecord& record, NodeId node, const FenceTarget& target);
+void erase_node_history(MembershipRecord& record, NodeId node);
 
 }  // namespace interlock

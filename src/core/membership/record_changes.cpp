@@ -280,7 +280,7 @@ void evict_members(MembershipRecord& record, std::span<const Eviction> evictions
 void remove_leaving_member(MembershipRecord& record, MemberId member, bool needs_recovery,
                            bool may_still_write, WallTime time) {
   move_to_departures(record, member, /*is_graceful=*/true, needs_recovery, may_still_write);
-  erase_backoffs(record, get_node(member));
+  erase_node_history(record, get_node(member));
   start_epoch(record);
   log_event(record,
             {.type = MembershipEventType::left, .time = time, .member = member, .decider = member});

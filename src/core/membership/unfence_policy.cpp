@@ -6,7 +6,6 @@
 
 #include "membership/event_text.hpp"
 #include "membership/lease.hpp"
-#include "membership/node_history.hpp"
 
 namespace interlock {
 
@@ -15,8 +14,7 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
                                                            bool has_running_member) {
   const HostFence* const entry = find_host_fence(record, config_.node);
   const HostFence fence = entry != nullptr ? *entry : HostFence{.state = HostFenceState::fenced};
-  const FenceTarget target = make_fence_target(record, config_, /*options_digest=*/0);
-  const FenceVersion version{fence.member, fence.attempt_count, fence.runner, target.former_hosts};
+  const FenceVersion version{fence.member, fence.attempt_count, fence.runner};
   if (std::exchange(version_, version) != version) {
     version_time_ = now;
   }
@@ -33,26 +31,33 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
     requests_.push_back(
         {.node = config_.node,
          .deadline = now + unfence_wait_,
-         .former_hosts = target.former_hosts,
-         .is_new_host = target.host != get_fence_target(record, config_.node).host});
+         .address_hash = fence.state == HostFenceState::fenced ? 0 : fence.address_hash,
+         .may_have_joined = may_have_joined(record, config_.node)});
   }
-  return last_error_.empty() ? "waiting for the fence agent to unfence this host" : last_error_;
+  return last_result_.error.empty() ? "waiting for the fence agent to unfence this host"
+                                    : last_result_.error;
 }
 
 void UnfencePolicy::record_result(MonotonicTime now, const AgentResult& result) {
   next_request_time_ = now + kAgentRetryInterval;
-  last_error_ = result.error;
-  options_digest_ = result.options_digest;
+  last_result_ = result;
   unfenced_version_ = result.outcome == 0 ? std::optional(requested_version_) : std::nullopt;
 }
 
-std::optional<FenceTarget> UnfencePolicy::find_new_fence_target(
-    const MembershipRecord& record) const {
-  if (!has_agent() || record.protocol_version < kFenceTargetProtocolVersion) {
-    return std::nullopt;
+bool UnfencePolicy::can_unfencing_replace(const HostFence& fence) const {
+  return has_agent() && matches_address(fence.address_hash, config_.address);
+}
+
+bool UnfencePolicy::needs_fence_of_member(const MembershipRecord& record) const {
+  const HostFence* const fence = find_host_fence(record, config_.node);
+  return fence != nullptr && fence->state == HostFenceState::member &&
+         (!can_unfencing_replace(*fence) || last_result_.outcome == kAgentHostChanged);
+}
+
+void UnfencePolicy::store_host_label(MembershipRecord& record) const {
+  if (HostFence* const fence = find_host_fence(record, config_.node)) {
+    fence->address_hash = hash_address(config_.address, last_result_.host_label);
   }
-  const FenceTarget target = make_fence_target(record, config_, options_digest_);
-  return target != get_fence_target(record, config_.node) ? std::optional(target) : std::nullopt;
 }
 
 std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,
@@ -61,9 +66,8 @@ std::optional<std::string> UnfencePolicy::find_fence_wait(MonotonicTime now,
                                                           bool has_running_member) {
   // Unfencing proves that the old processes on this host have ended. That replaces a fence which
   // no member has begun, or which no member is left to finish.
-  const bool can_replace_fence = has_agent() &&
-                                 fence.address_hash == hash_address(config_.address) &&
-                                 (fence.attempt_count == 0 || !has_running_member);
+  const bool can_replace_fence =
+      can_unfencing_replace(fence) && (fence.attempt_count == 0 || !has_running_member);
   const Duration lifetime = add_drift_allowance(fence.longest_timeout + kMaxAgentOverrun);
   const bool has_runner = fence.runner != MemberId::none;
   // A running attempt may precede the wait for an abandoned one.

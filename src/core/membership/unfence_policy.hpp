@@ -18,18 +18,21 @@ class UnfencePolicy {
   std::optional<std::string> find_wait_reason(MonotonicTime now, const MembershipRecord& record,
                                               bool has_running_member);
   void record_result(MonotonicTime now, const AgentResult& result);
-  // Returns what `record` must store about this node from its join on, or nothing if it has that
-  // or its protocol version has no fence targets.
-  std::optional<FenceTarget> find_new_fence_target(const MembershipRecord& record) const;
+  // Whether the previous incarnation is still a member, and ran on a host that must be fenced.
+  bool needs_fence_of_member(const MembershipRecord& record) const;
+  // Completes the join that `record` proposes.
+  void store_host_label(MembershipRecord& record) const;
   // See JoinPolicy::get_required_duration().
   Duration get_required_duration() const { return fence_wait_ + unfence_wait_; }
 
  private:
-  // Changes whenever an attempt to fence this node starts or ends, and with its former hosts.
-  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId, std::vector<FenceHost>>;
+  // Changes whenever an attempt to fence this node starts or ends.
+  using FenceVersion = std::tuple<MemberId, std::uint32_t, MemberId>;
 
   std::optional<std::string> find_fence_wait(MonotonicTime now, const MembershipRecord& record,
                                              const HostFence& fence, bool has_running_member);
+  // The driver compares the host labels too.
+  bool can_unfencing_replace(const HostFence& fence) const;
   bool has_agent() const { return config_.has_fence_agent(config_.node); }
 
   const MembershipConfig& config_;
@@ -40,8 +43,7 @@ class UnfencePolicy {
   FenceVersion requested_version_;
   std::optional<FenceVersion> unfenced_version_;
   MonotonicTime next_request_time_ = MonotonicTime::min();  // kNever during a request.
-  std::string last_error_;
-  std::uint64_t options_digest_ = 0;  // Of the last unfencing.
+  AgentResult last_result_;
   Duration fence_wait_{};
   Duration unfence_wait_{};
 };

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "base/classic_stream.hpp"
 #include "posix/files.hpp"
 
 namespace interlock {
 namespace {
 
 constexpr std::size_t kMaxOptionsSize = 16 << 10;
+constexpr std::string_view kHostLabelPrefix = "#interlock_host=";
 
 }  // namespace
 
@@ -32,6 +34,22 @@ std::string load_agent_options(const NodeConfig& node) {
   }
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   return options->substr(options->starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+std::string format_host_label(std::string_view host_id) {
+  return fmt::format("# {}{}", kHostLabelPrefix.substr(1), host_id);
+}
+
+std::string find_host_label(std::string_view options) {
+  std::string label;
+  auto stream = make_classic_stream(std::string(options));
+  for (std::string line; std::getline(stream, line);) {
+    std::erase_if(line, [](char byte) { return byte == ' ' || byte == '\t' || byte == '\r'; });
+    if (line.starts_with(kHostLabelPrefix)) {
+      label = line.substr(kHostLabelPrefix.size());
+    }
+  }
+  return label;
 }
 
 void verify_agents(const ClusterConfig& config) {

@@ -9,6 +9,11 @@ namespace interlock {
 // agent or its options file, and std::runtime_error where a retry can succeed.
 std::string load_agent_options(const NodeConfig& node);
 
+// A host label is the comment with which an operator states which host the options select.
+std::string format_host_label(std::string_view host_id);
+// Returns the host ID of the last label, or an empty string.
+std::string find_host_label(std::string_view options);
+
 // Calls load_agent_options() for each node that has an agent.
 void verify_agents(const ClusterConfig& config);
 

@@ -4,9 +4,9 @@
 #include <spdlog/logger.h>
 
 #include "base/text.hpp"
+#include "config/agent_options.hpp"
 #include "config/config_schema.hpp"
 #include "fencing/agent_process.hpp"
-#include "fencing/target_options.hpp"
 #include "posix/clock.hpp"
 
 namespace interlock::fencing {
@@ -14,22 +14,15 @@ namespace {
 
 constexpr std::size_t kMaxNamedProcessCount = 8;
 
-bool selects_former_host(const AgentInvocation& invocation, const AgentRequest& request) {
-  return std::ranges::count(request.former_hosts, hash_target_options(invocation.options),
-                            &FenceHost::options_digest) != 0 &&
-         !has_host_confirmation(invocation.options, invocation.host);
+std::string describe_agent(const NodeConfig& node) {
+  return fmt::format("{} for node {}", escape_bytes(node.fence_agent.native()), node.id);
 }
 
-// Returns nothing if the unfencing of `node` needs no options, and they are unreadable.
-std::optional<AgentInvocation> load_own_invocation(const NodeConfig& node,
-                                                   const AgentRequest& request) try {
-  return load_invocation(node);
-} catch (const std::exception&) {
-  if (node.fence_action != FenceAction::reboot ||
-      (request.is_new_host && !request.former_hosts.empty())) {
-    throw;
-  }
-  return std::nullopt;
+// `attempt` names the agent and the node. `cause` is empty, or starts with a colon.
+AgentResult make_failure(NodeId node, std::string_view attempt, std::uint32_t outcome,
+                         std::string_view cause = {}) {
+  return {node, outcome,
+          fmt::format("{} {}, and is retried{}", attempt, describe_agent_outcome(outcome), cause)};
 }
 
 }  // namespace
@@ -42,6 +35,7 @@ AgentRunner::AgentRunner(const ClusterConfig& config, NodeId local_node, spdlog:
       handle_result_(std::move(handle_result)),
       selector_(config) {
   if (const NodeConfig& node = *config.find_node(local_node); !node.fence_agent.empty()) {
+    host_.emplace(config.cluster_id, node);
     processes_.emplace(get_companion_file(node.pid_file, ".processes"));
     if (std::ranges::count(processes_->find_running_processes(), ::getpid()) != 0) {
       throw std::invalid_argument(
@@ -87,51 +81,88 @@ void AgentRunner::stop_agents() {
   }
 }
 
-AgentResult AgentRunner::run_request(const AgentRequest& request) {
-  const NodeConfig& node = *config_.find_node(request.node);
-  const bool is_unfencing = node.id == local_node_;
-  if (is_unfencing) {
-    if (std::string error = describe_old_processes(); !error.empty()) {
-      return {node.id, kAgentNotStarted, std::move(error)};
-    }
+AgentResult AgentRunner::run_request(const AgentRequest& request) try {
+  return request.node == local_node_ ? unfence_host(request) : fence_host(request);
+} catch (const std::exception& error) {
+  return make_failure(request.node, describe_agent(*config_.find_node(request.node)),
+                      kAgentNotStarted, fmt::format(": {}", error.what()));
+}
+
+AgentResult AgentRunner::fence_host(const AgentRequest& request) {
+  const auto invocation = selector_.select_agent(request.node, request.address_hash);
+  if (!invocation) {
+    return make_failure(request.node, describe_agent(*config_.find_node(request.node)),
+                        kAgentHostChanged);
   }
-  std::string attempt =
-      fmt::format("{} for node {}", escape_bytes(node.fence_agent.native()), node.id);
-  std::uint32_t outcome = kAgentHostChanged;
-  std::string cause;
-  std::uint64_t options_digest = 0;
+  AgentResult result = run_attempt(
+      request, *invocation, kFenceActionNames.at(static_cast<std::size_t>(invocation->action)));
+  if (result.outcome == 0) {
+    selector_.forget_selection(request.node);
+  }
+  return result;
+}
+
+AgentResult AgentRunner::unfence_host(const AgentRequest& request) {
+  if (std::string error = describe_old_processes(); !error.empty()) {
+    return {local_node_, kAgentNotStarted, std::move(error)};
+  }
+  const NodeConfig& node = *config_.find_node(local_node_);
+  LocalHost& host = host_.value();
+  const bool needs_agent = node.fence_action != FenceAction::reboot;
+  std::optional<std::string> label = host.find_stored_label();
+  AgentInvocation invocation;
   try {
-    const std::optional<AgentInvocation> invocation =
-        is_unfencing ? load_own_invocation(node, request)
-                     : selector_.select_agent(node.id, request.address_hash);
-    options_digest = invocation ? hash_target_options(invocation->options) : 0;
-    if (invocation && selects_former_host(*invocation, request)) {
-      outcome = kAgentOptionsStale;
-      cause = fmt::format(
-          ": point {} at {} on every host. If its options are right for both hosts, add the line "
-          "`{}`",
-          escape_bytes(node.fence_options_file.native()), escape_bytes(invocation->host),
-          escape_bytes(format_host_confirmation(invocation->host)));
-    } else if (is_unfencing && node.fence_action == FenceAction::reboot) {
-      return {.node = node.id, .options_digest = options_digest};
-    } else if (invocation) {
-      const std::string_view action =
-          is_unfencing ? "on" : kFenceActionNames.at(static_cast<std::size_t>(invocation->action));
-      attempt = fmt::format("{} with action={} for node {}",
-                            escape_bytes(invocation->agent.native()), action, node.id);
-      outcome = run_agent(*invocation, action, request.deadline);
+    invocation = load_invocation(node);
+    label = find_host_label(invocation.options);
+  } catch (const std::exception&) {
+    if (needs_agent || !label) {
+      throw;
     }
-  } catch (const std::exception& error) {
-    outcome = kAgentNotStarted;
-    cause = fmt::format(": {}", error.what());
   }
-  if (outcome == 0) {
-    selector_.forget_selection(node.id);
-    logger_.info("{} succeeded", attempt);
-    return {.node = node.id, .options_digest = options_digest};
+  AgentResult result = verify_host_label(request, label.value());
+  if (result.outcome != 0) {
+    return result;
   }
-  return {node.id, outcome,
-          fmt::format("{} {}, and is retried{}", attempt, describe_agent_outcome(outcome), cause)};
+  host.store_label(label.value());
+  if (needs_agent) {
+    result = run_attempt(request, invocation, "on");
+  }
+  result.host_label = label.value();
+  return result;
+}
+
+AgentResult AgentRunner::verify_host_label(const AgentRequest& request,
+                                           const std::string& label) const {
+  const NodeConfig& node = *config_.find_node(local_node_);
+  const LocalHost& host = host_.value();
+  if (!node.fence_options_file.empty() && !host.accepts_label(label, request.may_have_joined)) {
+    return {local_node_, kAgentHostChanged,
+            fmt::format("node {} may have run on another host, which {} may still select. On "
+                        "every host, make that file select this host, and in the same edit give "
+                        "it the line `{}`",
+                        local_node_, escape_bytes(node.fence_options_file.native()),
+                        escape_bytes(format_host_label(host.get_id())))};
+  }
+  if (request.address_hash != 0 &&
+      request.address_hash != hash_address(format_address(node.address), label)) {
+    return {local_node_, kAgentHostChanged,
+            fmt::format("waiting for the fence of the previous incarnation of node {}, whose "
+                        "options had another `# interlock_host=` line; see `interlock status`",
+                        local_node_)};
+  }
+  return {local_node_};
+}
+
+AgentResult AgentRunner::run_attempt(const AgentRequest& request, const AgentInvocation& invocation,
+                                     std::string_view action) {
+  const std::string attempt =
+      fmt::format("{} with action={} for node {}", escape_bytes(invocation.agent.native()), action,
+                  request.node);
+  if (const std::uint32_t outcome = run_agent(invocation, action, request.deadline); outcome != 0) {
+    return make_failure(request.node, attempt, outcome);
+  }
+  logger_.info("{} succeeded", attempt);
+  return {request.node};
 }
 
 std::uint32_t AgentRunner::run_agent(const AgentInvocation& invocation, std::string_view action,

@@ -8,6 +8,7 @@
 
 #include "config/cluster_config.hpp"
 #include "fencing/agent_selector.hpp"
+#include "fencing/local_host.hpp"
 #include "fencing/process_list.hpp"
 #include "membership/host_fence.hpp"
 #include "posix/signals.hpp"
@@ -39,6 +40,12 @@ class AgentRunner {
 
  private:
   void report_result(AgentResult result);
+  AgentResult unfence_host(const AgentRequest& request);
+  AgentResult fence_host(const AgentRequest& request);
+  // Returns a failure if the local node must not join with options that have `label`.
+  AgentResult verify_host_label(const AgentRequest& request, const std::string& label) const;
+  AgentResult run_attempt(const AgentRequest& request, const AgentInvocation& invocation,
+                          std::string_view action);
   AgentResult run_request(const AgentRequest& request);
   // Returns the outcome. Throws if the agent cannot start.
   std::uint32_t run_agent(const AgentInvocation& invocation, std::string_view action,
@@ -51,6 +58,7 @@ class AgentRunner {
   spdlog::logger& logger_;
   const ResultHandler handle_result_;
   AgentSelector selector_;
+  std::optional<LocalHost> host_;
   std::optional<ProcessList> processes_;
   std::array<std::string, kMaxNodeCount> logged_errors_;
   std::stop_source stop_source_;

@@ -13,6 +13,10 @@ std::uint64_t hash_node_address(const NodeConfig& node) {
   return hash_address(format_address(node.address));
 }
 
+bool has_address(const NodeConfig& node, std::uint64_t address_hash) {
+  return matches_address(address_hash, format_address(node.address));
+}
+
 // Stores `options` for the address of `node`, unless they are absent. Returns those that this
 // process has stored last. They outlast an incarnation, since the file may be invalid at a rejoin.
 std::optional<std::string> update_verified_options(const ClusterConfig& config,
@@ -33,7 +37,10 @@ std::optional<std::string> update_verified_options(const ClusterConfig& config,
 }  // namespace
 
 AgentInvocation load_invocation(const NodeConfig& node) {
-  return {node.fence_agent, node.fence_action, load_agent_options(node), node.address.host};
+  std::string options = load_agent_options(node);
+  const std::uint64_t address_hash =
+      hash_address(format_address(node.address), find_host_label(options));
+  return {node.fence_agent, node.fence_action, std::move(options), address_hash};
 }
 
 AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {
@@ -60,13 +67,15 @@ std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
     selection.invocation.reset();
   }
   const NodeConfig& initial = *config_.find_node(node);
-  if (auto invocation = load_verified_invocation(node, address_hash)) {
-    selection.invocation = std::move(invocation);
-  } else if (!selection.invocation && hash_node_address(initial) == address_hash) {
+  std::optional<AgentInvocation> invocation = load_verified_invocation(node, address_hash);
+  if (!invocation && !selection.invocation && has_address(initial, address_hash)) {
     if (AgentInvocation current = load_invocation(initial);
         current.options == initial_options_.at(node)) {
-      selection.invocation = std::move(current);
+      invocation = std::move(current);
     }
+  }
+  if (invocation && invocation->address_hash == address_hash) {
+    selection.invocation = std::move(invocation);
   }
   return selection.invocation;
 }
@@ -74,16 +83,16 @@ std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
 std::optional<AgentInvocation> AgentSelector::load_verified_invocation(
     NodeId node, std::uint64_t address_hash) const {
   const std::optional<NodeConfig> current = read_current_node(node);
-  if (!current || hash_node_address(*current) != address_hash) {
+  if (!current || !has_address(*current, address_hash)) {
     return std::nullopt;
   }
   const NodeConfig& initial = *config_.find_node(node);
   AgentInvocation invocation =
-      load_invocation(hash_node_address(initial) == address_hash ? initial : *current);
+      load_invocation(has_address(initial, address_hash) ? initial : *current);
   // A replacement changes the address first, which may have happened since the first read.
   const std::optional<NodeConfig> later = read_current_node(node);
-  return later && hash_node_address(*later) == address_hash ? std::optional(std::move(invocation))
-                                                            : std::nullopt;
+  return later && has_address(*later, address_hash) ? std::optional(std::move(invocation))
+                                                    : std::nullopt;
 }
 
 std::optional<NodeConfig> AgentSelector::read_current_node(NodeId node) const {

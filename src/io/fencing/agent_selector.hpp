@@ -12,7 +12,7 @@ struct AgentInvocation {
   std::filesystem::path agent;
   FenceAction action{};
   std::string options;
-  std::string host;  // Of the node's address.
+  std::uint64_t address_hash = 0;  // Of the node's address and the host label of `options`.
 };
 
 // Throws as load_agent_options().
@@ -30,7 +30,7 @@ class AgentSelector {
   // Reads the options only if the file shows that `node` has an agent and `address_hash`.
   // Otherwise returns those of an earlier call for that address, or those that have not changed
   // since a selector of this process last read them at its construction, or nothing. Throws as
-  // load_agent_options().
+  // load_agent_options(). The result always has the host label of `address_hash`.
   std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
   // The fence of `node` has succeeded, so its next one may be of another host.
   void forget_selection(NodeId node) { selections_.at(node) = {}; }

@@ -17,6 +17,7 @@ import signal
 import sys
 import time
 
+from agent_fixture import format_host_label
 from harness import BINARY, find_free_ports, run_reproduction, wait_for_socket, wait_until
 from operator_fixture import IS_CONTROL, FenceAgentCluster, edit_configs, exchange_line
 
@@ -29,6 +30,8 @@ def run_restore_drill(cluster, standby):
     for path in [cluster.directory / "cluster.key", cluster.directory / "agent",
                  *cluster.directory.glob("*.fence")]:
         shutil.copy(path, standby)
+    for path in standby.glob("*.fence"):
+        path.write_text(f"{path.read_text()}\n{format_host_label('127.0.0.1')}")
     ports = iter(range(12100, 12200))
     (standby / "staging.toml").write_text(re.sub(
         r"127.0.0.1:\d+", lambda _: f"127.0.0.1:{next(ports)}",

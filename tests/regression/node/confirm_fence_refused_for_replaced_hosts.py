@@ -1,4 +1,4 @@
-# case: NODE-104 @race
+# case: NODE-104
 """With fence agents, a cluster whose nodes have all crashed never starts on replacement hosts, and
 `confirm-fence` is refused.
 
@@ -8,7 +8,6 @@ the latest after `interlock confirm-fence` for each. With --control, node 1 keep
 """
 
 import sys
-import time
 
 from harness import Cluster, run_reproduction, wait_until
 
@@ -40,10 +39,14 @@ def run_case():
             replace_config_text(cluster, f"127.0.0.1:{port}", f"127.0.0.2:{port}")
         for node_id in NODE_IDS:
             cluster.start_node(node_id)
-        time.sleep(5)
-        errors = [cluster.run_operator_command("confirm-fence", node_id).stderr.strip()
-                  for node_id in NODE_IDS]
-        has_started = wait_until(is_healthy, 15)
+        errors = []
+
+        def confirm_fences():
+            errors[:] = [cluster.run_operator_command("confirm-fence", node_id).stderr.strip()
+                         for node_id in NODE_IDS]
+            return is_healthy()
+
+        has_started = wait_until(confirm_fences, 20)
         print(cluster.run_operator_command("status").stdout)
         return not has_started, f"expected a start; actual: {has_started=}, confirm-fence: {errors}"
 

@@ -12,7 +12,7 @@ Expected: it rejoins by itself.
 import re
 import sys
 
-from agent_fixture import has_members, start_agent_cluster, write_agent_options
+from agent_fixture import format_host_label, has_members, start_agent_cluster, write_agent_options
 from harness import run_reproduction, wait_until
 from support.cluster import run_interlock
 
@@ -25,7 +25,7 @@ def evict_moved_node():
             cluster.config_file.write_text(re.sub(
                 r'(id = 2\n(?:.*\n)*?address = ")[^:]*', r"\g<1>127.0.0.3",
                 cluster.config_file.read_text(), count=1))
-            write_agent_options(cluster, bmc, 2, "db3")
+            write_agent_options(cluster, bmc, 2, "db3", format_host_label("127.0.0.3"))
         cluster.spawn_node(2)
         assert wait_until(lambda: has_members(cluster, "0,1,2"), 30)
         assert wait_until(cluster.get_socket_file(2).exists, 10)

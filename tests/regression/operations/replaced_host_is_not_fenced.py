@@ -20,7 +20,8 @@ fixed if node 2 refuses to join, or if the runbook has a step for the options fi
 import sys
 import time
 
-from agent_fixture import has_members, start_agent_cluster, start_holder, write_agent_options
+from agent_fixture import (format_host_label, has_members, start_agent_cluster, start_holder,
+                           write_agent_options)
 from harness import Client, find_free_ports, run_reproduction, wait_for_socket, wait_until
 from support.cluster import REPOSITORY, run_interlock
 
@@ -59,9 +60,10 @@ def replace_stopped_host(cluster, bmc):
     assert cluster.stop_node(2) == 0
     change_address(cluster)
     if IS_CONTROL or (has_options_step() and "--skip-step" not in sys.argv):
-        write_agent_options(cluster, bmc, 2, "db3")
+        write_agent_options(cluster, bmc, 2, "db3", format_host_label("127.0.0.3"))
     cluster.spawn_node(2)
     if not wait_until(lambda: has_members(cluster, "0,1,2"), 20):
+        assert "--skip-step" in sys.argv, cluster.read_log("node-2")
         return None, "db3"
     assert wait_for_socket(cluster.get_socket_file(2), 10)
     holder = start_holder(cluster, 2)

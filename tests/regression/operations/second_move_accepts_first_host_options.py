@@ -2,8 +2,8 @@
 """After a node's second change of address, members use the options of its first host again.
 
 Node 2 moves from db2 to db3, and the options file is corrected only on db3. That goes unnoticed,
-since nothing fails. Later db3 is renumbered, with the comment that the manual asks for, and hangs
-with an EX lock. The record has forgotten db2's digest, so a member reboots db2.
+since nothing fails. Later db3 is renumbered, with the label that the manual asks for, and hangs
+with an EX lock. A member reboots db2.
 Expected: the lock is granted only after a reset of db3.
 
 --control omits the renumbering.
@@ -12,7 +12,7 @@ Expected: the lock is granted only after a reset of db3.
 import re
 import sys
 
-from agent_fixture import has_members, start_agent_cluster, start_holder
+from agent_fixture import format_host_label, has_members, start_agent_cluster, start_holder
 from harness import Client, run_reproduction, wait_for_socket, wait_until
 
 
@@ -23,7 +23,7 @@ def restart_at_address(cluster, host, options):
     text = re.sub(r'(id = 2\n(?:.*\n)*?address = ")[^:]*', rf"\g<1>{host}",
                   cluster.config_file.read_text(), count=1)
     cluster.config_file.write_text(text)
-    (cluster.directory / "db3.fence").write_text(options)
+    (cluster.directory / "db3.fence").write_text(options + format_host_label(host))
     cluster.config_files["node-2"] = cluster.directory / "db3.toml"
     cluster.config_files["node-2"].write_text(text.replace("node-2.fence", "db3.fence"))
     cluster.spawn_node(2)
@@ -36,7 +36,7 @@ def fence_twice_moved_node():
         options = (cluster.directory / "node-2.fence").read_text().replace("/db2", "/db3")
         restart_at_address(cluster, "127.0.0.3", options)
         if "--control" not in sys.argv:
-            restart_at_address(cluster, "127.0.0.4", options + "# host=127.0.0.4\n")
+            restart_at_address(cluster, "127.0.0.4", options)
         holder = start_holder(cluster, 2)
         assert not bmc.resets, bmc.resets
         cluster.pause_node(2)
