@@ -65,6 +65,7 @@ class RbdModule final : public Module {
       image.write_bytes(shared_storage::Area::stamps, 0,
                         std::string(shared_storage::kStampAreaSize, '\0'));
       fill_areas(image);
+      connection.write_object(get_image_id_object_name(config.disk), image.get_id());
     } catch (const std::exception&) {
       rbd_remove(connection.get_pool(), partial_name.c_str());
       throw;

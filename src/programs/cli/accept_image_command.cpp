@@ -8,6 +8,7 @@
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
+#include "cli/decimal_option.hpp"
 #include "cli/operator_support.hpp"
 #include "cli/rbd_backup.hpp"
 #include "disk/image_backup.hpp"
@@ -32,6 +33,7 @@ struct AcceptanceOptions {
   std::filesystem::path config_file;
   bool should_format = false;
   bool should_discard_log = false;
+  bool accepts_lost_settings = false;
   std::optional<std::string> backup_file;
   std::optional<FencingToken> highest_token;
 };
@@ -100,8 +102,9 @@ Status restore_image(const disk::ImageOptions& image, const std::string& backup_
 }
 
 Status restore_rbd_image(const ClusterConfig& config, const AcceptanceOptions& options) {
-  const Result<bool> is_verified = restore_rbd_backup(
-      config, *options.backup_file, options.highest_token, options.should_discard_log);
+  const Result<bool> is_verified =
+      restore_rbd_backup(config, *options.backup_file, options.highest_token,
+                         options.should_discard_log, options.accepts_lost_settings);
   INTERLOCK_RETURN_IF_ERROR(is_verified.get_status());
   fmt::print(
       "{}{}The RBD image {} has the backup's data, and every earlier incarnation is fenced.\n",
@@ -173,8 +176,8 @@ Status run_acceptance(const AcceptanceOptions& options) {
   const FileOwner owner = find_service_owner(*config, image);
   const auto edit_metadata = [&](const disk::PreviousImage& previous,
                                  disk::ImageMetadata& metadata) -> Status {
-    INTERLOCK_RETURN_IF_ERROR(
-        end_incarnations(*config, *survey, options.highest_token, previous, metadata));
+    INTERLOCK_RETURN_IF_ERROR(end_incarnations(*config, *survey, options.highest_token, previous,
+                                               metadata, options.accepts_lost_settings));
     INTERLOCK_RETURN_IF_ERROR(provide_owned_file(image.state_file, owner));
     return options.backup_file ? Status() : set_owner(canonical(image.file), owner);
   };
@@ -202,6 +205,7 @@ void add_acceptance_options(CLI::App& command, AcceptanceOptions& options) {
           "--highest-token", [&options](std::int64_t token) { options.highest_token = token; },
           "The highest fencing token in use, or 0; needed if neither this host nor the nodes know "
           "it")
+      ->transform(remove_leading_zeros)
       ->type_name("TOKEN")
       ->check(CLI::NonNegativeNumber);
 }
@@ -216,6 +220,8 @@ CommandRunner define_accept_image_command(CLI::App& command) {
 CommandRunner define_restore_command(CLI::App& command) {
   auto options = std::make_shared<AcceptanceOptions>();
   add_acceptance_options(command, *options);
+  command.add_flag("--accept-lost-settings", options->accepts_lost_settings,
+                   "Keep the backup's lockspaces if those of the replaced image may not be newer");
   command
       .add_option("file,--input", options->backup_file.emplace(),
                   "A file that `interlock backup` wrote, or - for the standard input")

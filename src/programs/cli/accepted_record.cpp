@@ -4,6 +4,7 @@
 
 #include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
+#include "config/agent_options.hpp"
 #include "membership/host_fence.hpp"
 #include "membership/lockspace_changes.hpp"
 #include "membership/record_changes.hpp"
@@ -33,7 +34,8 @@ bool continues_image(const disk::ImageMetadata& image, std::uint64_t image_id) {
 bool is_current_image(const AcceptanceSurvey& survey, const disk::ImageMetadata& previous,
                       const disk::ImageMetadata& accepted) {
   const auto is_continued = std::bind_front(continues_image, std::cref(previous));
-  return is_continued(survey.service_image_id) && previous.sequence >= survey.highest_sequence &&
+  return !previous.is_migrated && is_continued(survey.service_image_id) &&
+         previous.sequence >= survey.highest_sequence &&
          std::ranges::all_of(survey.node_image_ids, is_continued) &&
          (survey.has_reported_position || is_continued(accepted.image_id));
 }
@@ -118,6 +120,13 @@ MemberId merge_departure(MembershipRecord& record, const Departure& departure) {
   return merged.member;
 }
 
+// If this host lacks the options of a node that has a host label, its fence needs a confirmation.
+std::uint64_t hash_configured_host(const NodeConfig& node) try {
+  return hash_address(format_address(node.address), find_host_label(load_agent_options(node)));
+} catch (const std::exception&) {
+  return hash_address(format_address(node.address));
+}
+
 // `newest` has no members. `unused_member` is an incarnation of the node that no record has.
 void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest,
                      MemberId unused_member, bool is_unrecorded, MembershipRecord& record) {
@@ -140,9 +149,15 @@ void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest
         std::max({departure.lease_period, config.timing.lease_period, newest.timing.lease_period});
   }
   if (is_unrecorded && !config.find_node(node)->fence_agent.empty()) {
-    const std::string address = format_address(config.find_node(node)->address);
-    fence = fence.value_or(HostFence{.address_hash = hash_address(address)});
+    fence =
+        fence.value_or(HostFence{.address_hash = hash_configured_host(*config.find_node(node))});
     fence->state = HostFenceState::pending;
+  }
+  // Keeps the evidence that the node has joined, which the events of `record` may lack.
+  if (const NodeConfig* entry = config.find_node(node);
+      !fence && entry != nullptr && !entry->fence_agent.empty() &&
+      (may_have_joined(newest, node) || may_have_joined(record, node))) {
+    fence = HostFence{.state = HostFenceState::fenced};
   }
   const MemberId member =
       departure.needs_recovery ? merge_departure(record, departure) : unused_member;
@@ -156,9 +171,24 @@ void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest
 
 }  // namespace
 
+Status verify_same_settings(const MembershipRecord& replaced, const MembershipRecord& record) {
+  MembershipRecord merged = record;
+  carry_over_settings(replaced, merged);
+  if (merged.protocol_version == record.protocol_version &&
+      merged.lockspaces.value == record.lockspaces.value) {
+    return {};
+  }
+  return {StatusCode::invalid_argument,
+          "the replaced image has other lockspace settings or a higher protocol version than the "
+          "backup, and may stem from a restore test, so either may be the cluster's. Repeat the "
+          "command while a node that has used the current ones runs, or add --accept-lost-settings "
+          "to keep those of the backup"};
+}
+
 Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& survey,
                         std::optional<FencingToken> highest_token,
-                        const disk::PreviousImage& previous, disk::ImageMetadata& metadata) try {
+                        const disk::PreviousImage& previous, disk::ImageMetadata& metadata,
+                        bool accepts_lost_settings) try {
   MembershipRecord record = decode_image_record(config, metadata.record);
   MembershipRecord newest = select_newest_record(config, survey, previous.metadata, metadata);
   const NodeMask unrecorded_nodes =
@@ -205,7 +235,15 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
   record.excluded_nodes = newest.excluded_nodes;
   record.drained_nodes = newest.drained_nodes;
   record.node_histories = newest.node_histories;
-  carry_over_settings(newest, record);
+  if (survey.record_image_id != 0 || metadata.record.revision == 0 ||
+      continues_image(previous.metadata, metadata.image_id) ||
+      previous.metadata.record.revision == 0) {
+    carry_over_settings(newest, record);
+  } else {
+    carry_over_settings(survey.newest_record.record, record);
+    INTERLOCK_RETURN_IF_ERROR(accepts_lost_settings ? Status()
+                                                    : verify_same_settings(newest, record));
+  }
   validate_record(record);
   metadata.fences.assign(kMaxNodeCount, record.epoch);
   metadata.record = {metadata.record.revision + lost_update_count, encode_record(record)};

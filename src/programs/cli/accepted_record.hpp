@@ -17,9 +17,14 @@ inline constexpr std::uint64_t kUnrecordedUpdateCount = 10'000;
 // Only the data and the recoveries that it needs come from the past. Leases, host fences, the
 // protocol version and the operator's settings come from the newest known record. Where that may be
 // outdated, each configured node is assumed to have a lease and an unfenced host.
+// Settings that only an unrelated `previous` has cause a failure, unless `accepts_lost_settings`.
 Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& survey,
                         std::optional<FencingToken> highest_token,
-                        const disk::PreviousImage& previous, disk::ImageMetadata& metadata);
+                        const disk::PreviousImage& previous, disk::ImageMetadata& metadata,
+                        bool accepts_lost_settings = false);
+
+// Fails if the settings of `replaced`, whose relation to `record` is unknown, would change it.
+Status verify_same_settings(const MembershipRecord& replaced, const MembershipRecord& record);
 
 // Gives voters without a state the record and the fences of `metadata`.
 Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& metadata,

@@ -215,33 +215,54 @@ std::optional<RestoreState> find_interrupted_restore(const ClusterConfig& config
              : std::nullopt;
 }
 
-// Edits `metadata`, which is that of a backup. Without a running node, the replaced image has the
-// newest settings, and bounds the epochs.
+// A running node's record suffices if the replaced image cannot be opened.
+std::string read_replaced_stamps(const ClusterConfig& config, bool has_node_record) try {
+  return rbd::load_module().read_replaced_stamps(config);
+} catch (const std::runtime_error&) {
+  if (!has_node_record) {
+    throw;
+  }
+  return {};
+}
+
+// Edits `metadata`, which is that of a backup. The replaced image may have newer settings and
+// epochs than each running node.
 void build_founding_record(const ClusterConfig& config, const VoterResetSurvey& survey,
-                           disk::ImageMetadata& metadata) {
-  const bool has_node_record = survey.nodes.newest_record.revision != 0;
-  const std::string stamps = has_node_record ? "" : rbd::load_module().read_replaced_stamps(config);
+                           bool accepts_lost_settings, disk::ImageMetadata& metadata) {
+  const admin::StoredRecord& node_record = survey.nodes.newest_record;
+  const arbiter::RecordPosition node_position{node_record.record.epoch, node_record.revision};
+  const std::string stamps = read_replaced_stamps(config, node_record.revision != 0);
   const auto settings = backends::find_newest_settings(stamps, config.cluster_id);
   const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
       voter::decode_stamp_table(stamps, shared_storage::kStampSlotSize, config.cluster_id));
   const arbiter::RecordPosition backup_position{
       metadata.record.revision == 0 ? 0 : decode_record(metadata.record.bytes).epoch,
       metadata.record.revision};
-  const FencingToken highest_token = std::max(
-      survey.highest_token, FencingToken{stamped_position.epoch} << FencingClock::kCounterBitCount);
+  const std::uint32_t stored_epoch =
+      std::max(stamped_position.epoch, settings ? settings->position.epoch : 0);
+  const FencingToken highest_token =
+      std::max(survey.highest_token, FencingToken{stored_epoch} << FencingClock::kCounterBitCount);
   throw_if_error(end_incarnations(config, survey.nodes, highest_token,
                                   {.is_replaced_in_place = true}, metadata));
-  const bool has_newer_settings = settings && settings->position > backup_position;
+  const arbiter::RecordPosition known_position = std::max(backup_position, node_position);
+  bool has_newer_settings = settings && settings->position > known_position;
   if (has_newer_settings) {
+    const MembershipRecord replaced{.protocol_version = settings->protocol_version,
+                                    .lockspaces = {settings->lockspaces}};
     MembershipRecord record = decode_record(metadata.record.bytes);
-    carry_over_settings(
-        {.protocol_version = settings->protocol_version, .lockspaces = {settings->lockspaces}},
-        record);
-    validate_record(record);
-    metadata.record.bytes = encode_record(record);
+    // The skipped epochs are those of a restore or a reset, which may have been a test.
+    if (settings->position.epoch - known_position.epoch >= kUnrecordedUpdateCount) {
+      throw_if_error(accepts_lost_settings ? Status() : verify_same_settings(replaced, record));
+      has_newer_settings = false;
+    } else {
+      carry_over_settings(replaced, record);
+      validate_record(record);
+      metadata.record.bytes = encode_record(record);
+    }
   }
-  if (!has_node_record &&
-      (!settings || settings->position < std::max(stamped_position, backup_position))) {
+  if ((!settings && node_record.revision == 0) ||
+      std::max(node_position, settings ? settings->position : node_position) <
+          std::max(stamped_position, backup_position)) {
     fmt::print(
         "Neither a running node nor the replaced image has the newest settings, so changes since "
         "the backup may be lost. Check `interlock lockspace list` before you start the nodes.\n");
@@ -319,8 +340,8 @@ Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
 
 Result<bool> restore_rbd_backup(const ClusterConfig& config,
                                 const std::filesystem::path& backup_file,
-                                std::optional<FencingToken> highest_token,
-                                bool should_discard_log) try {
+                                std::optional<FencingToken> highest_token, bool should_discard_log,
+                                bool accepts_lost_settings) try {
   const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
   const std::optional<RestoreState> interrupted = find_interrupted_restore(config, highest_token);
   INTERLOCK_RETURN_IF_ERROR(interrupted ? Status() : survey.get_status());
@@ -335,7 +356,7 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
     disk::ImageMetadata metadata = image.get_metadata();
     const std::string backup_metadata = disk::encode_metadata(metadata);
     if (!interrupted) {
-      build_founding_record(config, *survey, metadata);
+      build_founding_record(config, *survey, accepts_lost_settings, metadata);
       rbd::load_module().store_restore_state(
           config, encode(RestoreState{backup_metadata, disk::encode_metadata(metadata)}));
     } else if (interrupted->backup_metadata == backup_metadata) {

@@ -15,6 +15,7 @@ Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
 // It may be killed at any step, and repeated. Returns whether the backup had a checksum.
 Result<bool> restore_rbd_backup(const ClusterConfig& config,
                                 const std::filesystem::path& backup_file,
-                                std::optional<FencingToken> highest_token, bool should_discard_log);
+                                std::optional<FencingToken> highest_token, bool should_discard_log,
+                                bool accepts_lost_settings);
 
 }  // namespace interlock::cli
