@@ -20,14 +20,12 @@ that a name is a page ([PAGE-1](bugs/page-1-orphan-blocks-page-recovery.md)), an
 ## Leads that nobody has followed
 
 - A `fail_if_retained` request waited 0.72 s on a node that had just rejoined. The checker's limit is 0.7 s.
-- A disk service of 0.5.0 still serves after protocol 9 is finalized. `backup` and `reset-voters` take nodes of 0.4.0 for silent.
-- `evict` may outlast its `--timeout` on a hung device. `--highest-token 010` is read as octal. `inf` or `nan` in `osd dump` may break the check of the pool.
-- A `local` node that starts after a writeback error never sees it.
+- A disk service that is put back to 0.5.0 after `upgrade finalize` still serves. By reading, that loses nothing: the disk protocol and the image format are the same, and it does not decode the record.
+- `backup` and `reset-voters` take nodes of 0.4.0 for silent.
 - An authorizer that allows only `mmap_size=0` may bring SQL-101 back. That was seen twice before the fix of SQL-111, without a script.
 - `LOCKSLOST` never refuses a pooled connection that keeps a `NOTXN` lock, or a successor while a forked child keeps the old connection open.
 - A refused `begin_transaction` may block on a paused node.
 - Python counts a prepare that was refused with `io_error` as possibly prepared. Over 4,096 ends of unknown IDs cancel any prepare that was called before them.
-- The script of DISK-29 also passes on 0.4.0 since its change, so it is not known to detect that bug.
 
 ## The cost of the fixes
 
@@ -51,7 +49,5 @@ Seed 2000610182, 1 of a tester's 48,000, was [REC-140](bugs/rec-140-second-adopt
 
 Leads that remain:
 
-- A lost membership record has no fence targets, so a host's move at that time is not detected. A `# host=` comment is valid again if the node returns to that address with other hardware.
 - SQLite's check skips a statement that is nested in a user function, and misses a user function that replaces the trace callback.
-- `restore` on Ceph does not skip the epoch of a command's settings slot, as `reset-voters` does. DISK-136 was not run on `san`.
 - While the lock log fills to its limit, single prepares took 0.8 to 2.4 s, and one was refused with the cause `recovery` although no node had failed.

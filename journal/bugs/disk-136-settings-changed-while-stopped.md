@@ -25,4 +25,4 @@ So the command takes one of the eight highest unused IDs, by the revision, and k
 
 **Cost.** One more read of the voters, and up to three renewal intervals if the record lists members that have crashed.
 
-**Tests.** `disk/reset_voters_drops_lockspaces.py --stopped --late-change`, `ceph/rbd_restore_lifts_permissions.py --late-change` for a restore, which had the same loss, and the tests of `test_voter_stamps.py` with `stopped_cluster` in their names.
+**Tests.** `disk/reset_voters_drops_lockspaces.py --stopped --late-change`, also with `--san`, `ceph/rbd_restore_lifts_permissions.py --late-change` for a restore, which had the same loss, and the tests of `test_voter_stamps.py` with `stopped_cluster` in their names.

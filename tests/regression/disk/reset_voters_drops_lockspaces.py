@@ -1,6 +1,7 @@
 # case: DISK-100
 # case: DISK-100 --stopped
 # case: DISK-136 --stopped --late-change
+# case: DISK-136 --stopped --late-change --san @loop
 """`interlock reset-voters` deletes every lockspace, and with them their prepared locks.
 
 Trigger: a transaction prepares an EX lock in the lockspace `sales`. The state files of the voters
@@ -13,14 +14,18 @@ try-lock of its name gets CONFLICT. `default` lists no transaction of `sales`. W
 `default` also keeps its `--disk-access read_only`. A reset that refuses is accepted.
 
 `--late-change` makes `default` read-only only after the nodes have stopped, and expects that too.
+`--san` uses a loop device instead of a local file.
 `--control` prepares the lock in `default`, and defines no lockspace.
 """
 
 import argparse
+import contextlib
 import signal
 import sys
 
 import harness
+from ceph_cached_lun import attach_cached_lun
+from ceph_fixture import create_san_cluster
 from support.voter_cluster import VOTER_IDS, start_voter_cluster
 from support.waiting import wait_until
 
@@ -53,6 +58,8 @@ def reset_voters(cluster, is_stopped, token):
     incarnations = cluster.get_incarnations(cluster.node_ids)
     if is_stopped:
         cluster.kill_nodes(*cluster.node_ids)
+        for path in cluster.directory.glob("*.processes"):  # They list this script.
+            path.unlink()
     if IS_CHANGE_LATE:
         cluster.run_operator(*RESTRICT_ARGUMENTS)
     cluster.kill_voters(*VOTER_IDS)
@@ -73,14 +80,21 @@ def reset_voters(cluster, is_stopped, token):
     return True
 
 
+@contextlib.contextmanager
+def start_san_cluster(node_count):
+    with attach_cached_lun() as (device, _), create_san_cluster(node_count, device) as cluster:
+        yield cluster.start()
+
+
 def reproduce():
     parser = argparse.ArgumentParser()
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--stopped", action="store_true")
     parser.add_argument("--late-change", action="store_true")
+    parser.add_argument("--san", action="store_true")
     options = parser.parse_args()
     lockspace = "default" if options.control else "sales"
-    with start_voter_cluster(2) as cluster:
+    with (start_san_cluster if options.san else start_voter_cluster)(2) as cluster:
         if not options.control:
             cluster.run_operator(*CREATE_ARGUMENTS)
             if not IS_CHANGE_LATE:
