@@ -10,6 +10,7 @@
 Freezing the options at the eviction was rejected, since an operator must be able to correct a password.
 For the second case, the runbook has a step, and [OPS-120](ops-120-stale-fence-options.md) refuses its omission.
 
-**Cost.** A fence of an incarnation whose address no member's file has needs `confirm-fence`. That includes a record that was restored from another cluster.
+**Cost.** A fence of an incarnation whose address no member's file has needs `confirm-fence`. That includes a record that was restored from another cluster, or from before the node's move.
+A model-run tester met the latter. Fencing the configured address instead was rejected: the old host may have hung with the disk, and been replaced afterwards.
 
 **Test.** `tests/regression/operations/replaced_host_is_not_fenced.py`.
