@@ -49,4 +49,7 @@ So these are permanent limits. The proofs do not cover cycles that only a late n
 
 ## The check
 
-Its first form searched every earlier state of every victim, which made one dense test take 10 s instead of 0.2 s. It now does that only before it reports a violation.
+Its first form could not fail: it took each request of a victim's component for a possible survivor, and accepted a cycle through the earlier victim. With the sparing taken out, it now fails in 14 of
+6,000 random graphs of `RandomSecondVictimTest`, and in none with it. The simulator's general seeds rarely have such a cycle: 2,000 of them pass without the sparing.
+
+The first form also searched every earlier state of every victim, which made one dense test take 10 s instead of 0.2 s. It now does that only before it reports a violation.

@@ -167,7 +167,7 @@ class DeadlockChecker : public Checker {
   }
 
   // Whether the request of `state` is on a cycle that may have closed after `time`, or that has
-  // only transactions with a possible survivor.
+  // no other victim and only transactions with a possible survivor.
   bool may_need_second_victim(const CycleState& state, TrueTime time) const {
     const WaitGraph& graph = *state.graph;
     const VertexMask component = graph.find_component(state.vertex);
@@ -187,13 +187,13 @@ class DeadlockChecker : public Checker {
     for (const auto& [transaction, vertices] : graph.transaction_vertices) {
       unspared |= (vertices & survivors).none() ? vertices : VertexMask();
     }
-    return graph.is_on_cycle(state.vertex, unspared);
+    return graph.is_on_cycle(state.vertex, unspared | select_requests(graph, victims_));
   }
 
   void add_possible_survivors(const CycleState& state) {
-    const VertexMask component = state.graph->find_component(state.vertex);
+    const VertexMask neighbors = state.graph->find_cycle_neighbors(state.vertex);
     for (std::size_t index = 0; index < state.graph->vertices.size(); ++index) {
-      if (component[index]) {
+      if (neighbors[index] && index != state.vertex) {
         possible_survivors_.insert(state.graph->vertices[index].request_step);
       }
     }
@@ -280,7 +280,7 @@ class DeadlockChecker : public Checker {
   std::shared_ptr<const WaitGraph> latest_graph_;
   std::map<Step, std::vector<CycleState>> cycle_states_;  // By pending request.
   std::set<Step> victims_;
-  std::set<Step> possible_survivors_;  // Each was in a strongly connected component with a victim.
+  std::set<Step> possible_survivors_;  // Each may have been on a simple cycle with a victim.
   std::map<Step, TrueTime> queued_times_;
   std::vector<Victim> earlier_victims_;
   std::vector<Victim> simultaneous_victims_;   // The latest, all of one node and one time.

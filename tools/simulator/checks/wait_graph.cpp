@@ -106,14 +106,33 @@ bool WaitGraph::is_on_cycle(std::size_t vertex, const VertexMask& excluded_verti
   return find_reachable_vertices(vertex, excluded_vertices)[vertex];
 }
 
-VertexMask WaitGraph::find_component(std::size_t vertex) const {
+VertexMask WaitGraph::find_predecessors(std::size_t vertex,
+                                        const VertexMask& excluded_vertices) const {
   VertexMask predecessors = VertexMask().set(vertex);
   for (VertexMask previous; previous != predecessors;) {
     previous = predecessors;
-    predecessors |= select_vertices(
-        *this, [&](const Vertex& other) { return (other.successors & previous).any(); });
+    predecessors |= ~excluded_vertices & select_vertices(*this, [&](const Vertex& other) {
+      return (other.successors & previous).any();
+    });
   }
-  return predecessors & find_reachable_vertices(vertex, 0);
+  return predecessors;
+}
+
+VertexMask WaitGraph::find_component(std::size_t vertex) const {
+  return find_predecessors(vertex, 0) & find_reachable_vertices(vertex, 0);
+}
+
+VertexMask WaitGraph::find_cycle_neighbors(std::size_t vertex) const {
+  const VertexMask component = find_component(vertex);
+  VertexMask neighbors = component;
+  for (std::size_t index = 0; index < vertices.size() && vertices.size() <= kMaxVertexCount;
+       ++index) {
+    if (const VertexMask excluded = VertexMask().set(index); component[index] && index != vertex) {
+      neighbors &= excluded | find_predecessors(vertex, excluded) |
+                   find_reachable_vertices(vertex, excluded);
+    }
+  }
+  return neighbors;
 }
 
 WaitGraph build_wait_graph(const Model& model, const WaitScope& scope) {

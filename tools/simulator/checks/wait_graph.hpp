@@ -67,8 +67,13 @@ struct WaitGraph {
   bool is_on_cycle(std::size_t vertex, const VertexMask& excluded_vertices) const;
   // Returns the strongly connected component of `vertex`, which is empty if that is on no cycle.
   VertexMask find_component(std::size_t vertex) const;
+  // Returns a superset of the vertices on a simple cycle with `vertex`: its component, without each
+  // vertex for which one other lies on all paths in both directions.
+  VertexMask find_cycle_neighbors(std::size_t vertex) const;
 
  private:
+  // Includes `vertex`.
+  VertexMask find_predecessors(std::size_t vertex, const VertexMask& excluded_vertices) const;
   VertexMask find_reachable_vertices(std::size_t vertex, const VertexMask& excluded_vertices) const;
 };
 

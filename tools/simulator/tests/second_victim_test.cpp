@@ -171,6 +171,42 @@ TEST_P(SecondVictimTest, LateCycleOfTwoSurvivorsTakesNoThirdVictim) {
                             testing::PrintToString(list_victims()));
 }
 
+// The deadlock check examines each victim. Each transaction requests a table of its own, which its
+// successors in a random graph hold. No transaction ends, so only cancels break cycles.
+TEST(RandomSecondVictimTest, SparesSurvivorsWithUnequalCostsAndLinkDelays) {
+  constexpr NodeId kNodeCount = 4;
+  constexpr std::uint64_t kSeedCount = 400;
+  std::uint64_t victim_count = 0;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Random random(seed);
+    ScriptedCluster cluster(
+        {.node_count = kNodeCount, .engine = {.policy = {.placement = Placement::directory_node}}});
+    std::array<ClientTransaction*, 5> transactions{};
+    for (std::size_t index = 0; index < transactions.size(); ++index) {
+      ClientTransaction& transaction = cluster.begin_transaction(random.draw_index(kNodeCount));
+      transactions[index] = &transaction;
+      cluster.get_client().describe_transaction(transaction, random.draw_index(3));
+      for (std::size_t table = 0; table < transactions.size(); ++table) {
+        if (table != index && random.draw_chance(40)) {
+          cluster.acquire_lock(transaction, fmt::format("@1/table/{}", table), Mode::CW);
+        }
+      }
+    }
+    cluster.get_history().get_faults().begin_fault({FaultSeverity::benign});
+    cluster.get_network().add_link_delay(1, 3, random.draw_duration(0ms, 40ms));
+    for (std::size_t index = 0; index < transactions.size(); ++index) {
+      cluster.request_lock(*transactions[index], fmt::format("@1/table/{}", index), Mode::EX);
+      cluster.run_for(random.draw_duration(0ms, 40ms));
+    }
+    cluster.run_for(200ms);
+    for (NodeId node = 0; node < kNodeCount; ++node) {
+      victim_count += cluster.get_engine(node).get_statistics().deadlock_count;
+    }
+  }
+  EXPECT_GT(victim_count, kSeedCount);
+}
+
 INSTANTIATE_TEST_SUITE_P(ClockOffsets, SecondVictimTest, testing::Values<Duration>(0s, 5s, -5s));
 
 }  // namespace
