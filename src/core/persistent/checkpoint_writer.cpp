@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kCheckpointWritePayloadSize =
     (256 << 10) / kLogSectorSize * kLogSectorPayloadSize;
 constexpr std::size_t kMaxCheckpointWriteCount = 2;
+constexpr std::size_t kMaxUrgentWriteCount = 16;
 
 }  // namespace
 
@@ -18,11 +19,12 @@ bool CheckpointWriter::needs_records() const {
          payload_.size() - submitted_size_ < kCheckpointWritePayloadSize;
 }
 
-bool CheckpointWriter::submit_write() {
+bool CheckpointWriter::submit_write(bool is_urgent) {
   std::erase_if(request_ids_, [this](std::uint64_t id) { return !tracker_.is_pending(id); });
   std::string_view payload =
       std::string_view(payload_).substr(submitted_size_, kCheckpointWritePayloadSize);
-  if (needs_records() || payload.empty() || request_ids_.size() == kMaxCheckpointWriteCount) {
+  if (needs_records() || payload.empty() ||
+      request_ids_.size() >= (is_urgent ? kMaxUrgentWriteCount : kMaxCheckpointWriteCount)) {
     return false;
   }
   const std::uint64_t size = get_log_stored_size(payload.size());

@@ -53,8 +53,9 @@ class CheckpointWriter {
   // The caller appends whole records.
   std::string& get_payload() { return payload_; }
   void end_records() { has_all_records_ = true; }
-  // Submits at most one write. Returns whether it did.
-  bool submit_write();
+  // Submits at most one write. Returns whether it did. With `is_urgent`, appends await the
+  // checkpoint, so more writes may be pending.
+  bool submit_write(bool is_urgent);
 
   bool has_overflowed() const { return has_overflowed_; }
   bool has_pending_write() const;

@@ -416,6 +416,46 @@ TEST_F(FullStorageLogTest, CommitsEveryAdmittedItemAndEveryErasure) {
   EXPECT_EQ(load_items(device_), "complete");
 }
 
+// The parameter is the size of the ring. The smaller one fills faster than a checkpoint is written,
+// and with the larger one the table outgrows its reserved space meanwhile.
+class GrowingLogTest : public LogTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  GrowingLogTest() : LogTest({1, GetParam(), 64 << 20}) {}
+
+  // Returns the number of round trips to the storage until `condition`.
+  int count_round_trips(const std::function<bool()>& condition) {
+    int count = 0;
+    for (; !condition(); ++count) {
+      while (writer_->get_next_deadline() == MonotonicTime()) {
+        writer_->run_slice({});
+      }
+      answer_requests(std::exchange(outbox_.requests, {}));
+    }
+    return count;
+  }
+};
+
+TEST_P(GrowingLogTest, NoAppendWaitsForWholeCheckpoint) {
+  constexpr std::size_t kItemSize = 256 << 10;
+  int max_count = 0;
+  for (std::uint32_t key = 0; key < 150; ++key) {
+    const int count = count_round_trips([this] { return writer_->reserve_space(kItemSize); });
+    TableRecord record;
+    for (std::uint32_t index = 0; index < 16; ++index) {
+      record.push_back({UINT32_MAX - key * 16 - index, std::string(kItemSize / 16, 'x')});
+    }
+    const LogSequence sequence = append_record(record);
+    max_count = std::max(max_count, count + count_round_trips([&] {
+                                      return writer_->get_durable_sequence() == sequence;
+                                    }));
+  }
+  EXPECT_LE(max_count, 12);
+  EXPECT_GE(writer_->get_statistics().checkpoint_count, 1U);
+  EXPECT_EQ(load_items(device_), "complete");
+}
+
+INSTANTIATE_TEST_SUITE_P(RingSizes, GrowingLogTest, testing::Values(8 << 20, 64 << 20));
+
 TEST_F(DefaultLayoutLogTest, SplitsRecordAndCheckpointIntoRequests) {
   EXPECT_EQ(MemoryLogDevice().read_bytes(0, layout_.get_headers_size()),
             encode_empty_log_headers());

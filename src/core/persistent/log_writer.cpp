@@ -120,7 +120,7 @@ void LogWriter::run_slice(MonotonicTime now) {
     submit_opening_writes();
   } else if (phase_ == Phase::open) {
     submit_batches();
-    if (!checkpoint_) {
+    if (can_reserve_space()) {
       reservation_.submit_writes(now, header_, awaited_size_.has_value());
     }
     if (!reservation_.has_pending_write()) {
@@ -137,7 +137,7 @@ MonotonicTime LogWriter::get_next_deadline() const {
   }
   return can_progress_ ? MonotonicTime()
                        : std::min(tracker_.get_next_deadline(),
-                                  checkpoint_ ? kNever : reservation_.get_retry_time());
+                                  can_reserve_space() ? reservation_.get_retry_time() : kNever);
 }
 
 // After a writeback error, a cache can return sectors that no flush makes durable. So this rewrites
@@ -181,7 +181,7 @@ std::vector<std::uint64_t> LogWriter::submit_fillers(std::uint64_t position, std
 void LogWriter::submit_batches() {
   while (!is_blocked_ && !queued_batches_.empty() &&
          submitted_batches_.size() < kMaxSubmittedBatchCount &&
-         get_next_batch_end() < header_.limit) {
+         get_next_batch_end() < header_.limit && !is_ahead_of_checkpoint()) {
     submitted_batches_.push_back(std::move(queued_batches_.front()));
     queued_batches_.pop_front();
     submit_batch(submitted_batches_.back());
@@ -288,7 +288,7 @@ void LogWriter::advance_checkpoint() {
     scan_source();
     can_progress_ = true;
   }
-  if (checkpoint_->writer.submit_write() ||
+  if (checkpoint_->writer.submit_write(is_blocked_ || is_ahead_of_checkpoint()) ||
       (checkpoint_->writer.has_overflowed() && !checkpoint_->writer.has_pending_write())) {
     can_progress_ = true;
   }
@@ -320,6 +320,27 @@ void LogWriter::scan_source() {
   }
   checkpoint_->writer.end_records();
   checkpoint_->last_sequence = appended_sequence_;
+}
+
+// A checkpoint does not advance during a reservation's writes, and they lie beyond what it has.
+bool LogWriter::can_reserve_space() const {
+  return !checkpoint_ ||
+         (!is_blocked_ && checkpoint_->writer.get_stored_size() <= reservation_.get_next_offset());
+}
+
+// If the ring filled first, every append would wait for this checkpoint and then for a blocking
+// one. So the batches use its free space only in proportion to the checkpoint's progress, and leave
+// 3/8 of it for those that are queued at the end of the scan.
+bool LogWriter::is_ahead_of_checkpoint() const {
+  if (!checkpoint_ || checkpoint_->last_sequence || !get_storage_error().empty()) {
+    return false;
+  }
+  const std::uint64_t free_size = header_.start + layout_.ring_size - checkpoint_->start;
+  const std::uint64_t written_size = checkpoint_->writer.get_stored_size();
+  const std::uint64_t total_size =
+      std::max({written_size, source_.get_checkpoint_size(), kLogSectorSize});
+  return submitted_end_ - checkpoint_->start >
+         free_size / 8 + free_size / 2 * written_size / total_size;
 }
 
 bool LogWriter::is_ring_full() const {

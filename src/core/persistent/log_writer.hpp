@@ -101,6 +101,8 @@ class LogWriter {
   void scan_source();
   void complete_header();
   bool is_space_decided(std::uint64_t table_size) const;
+  bool can_reserve_space() const;
+  bool is_ahead_of_checkpoint() const;
   bool is_ring_full() const;
   bool is_checkpoint_due() const;
   bool can_commit_checkpoint() const;

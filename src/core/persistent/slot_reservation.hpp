@@ -20,7 +20,9 @@ class SlotReservation {
   // Returns whether that needs further writes, which keep ahead of the table.
   bool raise_target(std::uint64_t table_size);
 
-  // No checkpoint may be in progress from this call until has_pending_write() is false.
+  // No later write begins below this offset in a slot.
+  std::uint64_t get_next_offset() const { return reserved_size_; }
+  // A checkpoint in progress must end at or below that offset until has_pending_write() is false.
   void submit_writes(MonotonicTime now, const LogHeader& header, bool is_awaited);
   bool has_pending_write() const { return !request_ids_.empty(); }
   // Follows LogRequestTracker::handle_reply(). Returns false for another request.
