@@ -25,6 +25,8 @@ target_compile_definitions(interlock_simulator INTERFACE
 
 add_executable(interlock-simulator main.cpp)
 target_link_libraries(interlock-simulator PRIVATE interlock_simulator CLI11::CLI11)
+add_executable(interlock-limits-bench limits/main.cpp limits/shapes.cpp limits/timed_cluster.cpp)
+target_link_libraries(interlock-limits-bench PRIVATE interlock_simulator CLI11::CLI11)
 
 interlock_add_test(simulator_history SOURCES tests/history_test.cpp LIBRARIES interlock_simulator)
 interlock_add_test(prior_art SHARDS 3 SOURCES tests/prior_art_test.cpp
@@ -54,11 +56,12 @@ interlock_add_test(lock_lifetime SOURCES tests/lock_lifetime_test.cpp tests/orph
                    tests/orphan_scale_test.cpp
                    tests/retained_adoption_test.cpp tests/last_member_test.cpp
                    tests/step_size_test.cpp tests/work_bound_test.cpp
+                   tests/step_work_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(prepared_transaction SHARDS 4
                    SOURCES tests/power_cut_test.cpp tests/prepared_random_test.cpp
                            tests/prepared_transaction_test.cpp tests/adoption_limit_test.cpp
-                           tests/persistent_identity_test.cpp
+                           tests/persistent_identity_test.cpp tests/sliced_prepare_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(simulation SOURCES tests/simulation_test.cpp
                    LIBRARIES interlock_simulator Threads::Threads)

@@ -53,6 +53,18 @@ class IndexList {
     pool[index].links = {previous, next};
   }
 
+  // Moves all records of `other` to the back.
+  void append_list(Pool<Record>& pool, IndexList& other) {
+    const PoolIndex front = std::exchange(other.front_, 0);
+    if (is_empty() || front == 0) {
+      front_ |= front;
+      return;
+    }
+    std::swap(pool[front_].links.previous, pool[front].links.previous);
+    pool[pool[front].links.previous].links.next = front;
+    pool[pool[front_].links.previous].links.next = front_;
+  }
+
   void push_front(Pool<Record>& pool, ResolvedIndex<Record> index) {
     push_back(pool, index);
     front_ = index;

@@ -35,7 +35,7 @@ class Engine {
   Engine(const EngineConfig& config, MonotonicTime now);
   ~Engine();
 
-  // Sets the time of the calls that follow. `now` must not decrease.
+  // Sets the time of the calls that follow, and renews their WorkBudget. `now` must not decrease.
   void set_time(MonotonicTime now);
   // Runs timers and one bounded slice of background work.
   void run_timers();

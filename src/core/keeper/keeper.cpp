@@ -190,8 +190,9 @@ bool Keeper::has_durable_decision() const {
 }
 
 MonotonicTime Keeper::compute_next_deadline() const {
-  if (can_load_log() || (tables_ && (can_decide_request() || can_decide_demand() ||
-                                     has_durable_decision() || tables_->guards.has_work()))) {
+  if (can_load_log() || applier_ ||
+      (tables_ && (can_decide_request() || can_decide_demand() || has_durable_decision() ||
+                   tables_->guards.has_work()))) {
     return context_.now;
   }
   if (store_ && !tables_ && (store_->is_loaded() || !store_->get_damage().is_ok())) {
@@ -215,6 +216,9 @@ void Keeper::run_timers() {
       finish_decision(std::move(decision));
     }
     decide_requests();
+    if (applier_) {
+      return;
+    }
     decide_demands();
     tables_->guards.run_slice();
   }
@@ -235,37 +239,48 @@ void Keeper::decide_requests() {
   KeeperTables& tables = tables_.value();
   const std::uint64_t visited_limit =
       tables.visited_count + context_.slice_size * kVisitsPerRequest;
-  for (; tables.visited_count < visited_limit && can_decide_request(); requests_.pop_front()) {
-    const auto& [sender, request] = requests_.front();
+  while ((!applier_ || continue_changes()) && tables.visited_count < visited_limit &&
+         can_decide_request()) {
+    auto& [sender, request] = requests_.front();
     tables.visited_count += kVisitsPerRequest;
-    RequestEffects effects;
-    MemberId holder = sender;
-    const LogSequence previous_sequence = tables.store.get_appended_sequence();
-    if (const auto* const changes = std::get_if<LockChangeRequest>(&request)) {
+    if (auto* const changes = std::get_if<LockChangeRequest>(&request)) {
       if (!reserve_log_space(tables.store, *changes)) {
         return;
       }
-      effects = apply_changes(tables, sender, *changes);
+      applier_.emplace(tables, sender, std::move(*changes));
     } else if (const auto* const claim = std::get_if<ClaimRequest>(&request)) {
-      effects = select_claim(tables, sender, *claim);
-    } else {
-      const auto* const new_query = std::get_if<KeeperQuery>(&request);
-      if (new_query != nullptr && try_start_flush(sender, *new_query)) {
-        continue;
-      }
+      RequestEffects effects = select_claim(tables, sender, *claim);
+      effects.reply.number = claim->number;
+      commit_decision(sender, sender, std::move(effects));
+    } else if (const auto* const new_query = std::get_if<KeeperQuery>(&request);
+               new_query == nullptr || !try_start_flush(sender, *new_query)) {
       const KeeperQuery& query =
           new_query != nullptr ? *new_query : std::get<FlushedQuery>(request);
-      effects = answer_query(tables, query);
-      holder = query.departed;
+      RequestEffects effects = answer_query(tables, query);
+      effects.reply.number = query.number;
+      commit_decision(sender, query.departed, std::move(effects));
     }
-    effects.reply.number = std::visit([](const auto& message) { return message.number; }, request);
-    tables.store.commit_changes();
-    const LogSequence sequence = tables.store.get_appended_sequence();
-    if (sequence != previous_sequence) {
-      holder_sequences_[holder] = sequence;
-    }
-    decisions_.push_back({sequence, context_.now, sender, std::move(effects)});
+    requests_.pop_front();
   }
+}
+
+bool Keeper::continue_changes() {
+  ChangeApplier& applier = applier_.value();
+  if (!applier.run_slice(context_.slice_size)) {
+    return false;
+  }
+  commit_decision(applier.get_sender(), applier.get_sender(), applier.take_effects());
+  applier_.reset();
+  return true;
+}
+
+void Keeper::commit_decision(MemberId sender, MemberId holder, RequestEffects effects) {
+  LockStore& store = tables_.value().store;
+  if (store.has_uncommitted_changes()) {
+    holder_sequences_[holder] = store.get_appended_sequence() + 1;
+  }
+  store.commit_changes();
+  decisions_.push_back({store.get_appended_sequence(), context_.now, sender, std::move(effects)});
 }
 
 // The reply waits for the log too, since a lock whose end is not durable may return.
@@ -323,7 +338,7 @@ void Keeper::send_reply(MemberId receiver, KeeperReply reply) const {
 
 // A lock whose end is not durable returns if this node fails, so it needs its retained lock.
 bool Keeper::try_guard_locks(MemberId departed) {
-  if (!tables_ || !tables_->guards.try_guard_locks(departed)) {
+  if (!tables_ || applier_ || !tables_->guards.try_guard_locks(departed)) {
     return false;
   }
   const auto sequence = holder_sequences_.find(departed);

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "keeper/keeper_tables.hpp"
+#include "keeper/change_applier.hpp"
 #include "membership/membership.hpp"
 #include "protocol/takeover_messages.hpp"
 
@@ -70,6 +70,9 @@ class Keeper {
   // Returns whether `flush` is complete, and its query is enqueued again.
   bool try_finish_flush(const Flush& flush);
   void decide_requests();
+  // Returns whether `applier_` has finished.
+  bool continue_changes();
+  void commit_decision(MemberId sender, MemberId holder, RequestEffects effects);
   void decide_demands();
   void finish_decision(Decision decision);
   void send_reply(MemberId receiver, KeeperReply reply) const;
@@ -81,7 +84,8 @@ class Keeper {
   bool is_keeper_ = false;  // It never becomes false again.
   LogOutbox log_outbox_;
   std::optional<LockStore> store_;
-  std::optional<KeeperTables> tables_;  // Once the store is loaded.
+  std::optional<KeeperTables> tables_;    // Once the store is loaded.
+  std::optional<ChangeApplier> applier_;  // While it exists, the tables have part of a request.
   std::map<MemberId, LockChangeRequest> incomplete_requests_;
   std::deque<std::pair<MemberId, Request>> requests_;
   std::deque<std::pair<MemberId, GuardDemandMessage>> demands_;  // Of the current epoch.

@@ -35,9 +35,7 @@ struct RequestEffects {
   std::vector<std::pair<StoredId, Adoption>> new_orphans;  // Each with its last holder's lock.
 };
 
-// Each of these three decides one request, and leaves the commit of its changes to the caller.
-RequestEffects apply_changes(KeeperTables& tables, MemberId sender,
-                             const LockChangeRequest& request);
+// Each of these two decides one request, and leaves the commit of its changes to the caller.
 RequestEffects select_claim(KeeperTables& tables, MemberId sender, const ClaimRequest& request);
 RequestEffects answer_query(KeeperTables& tables, const KeeperQuery& query);
 

@@ -15,6 +15,9 @@ MasterLockIndex LockQueues::create_lock(PoolIndex resource, MemberId owner, Lock
 void LockQueues::destroy_lock(QueueHeads& heads, MasterLockIndex lock) {
   withdraw_request(heads, lock);
   if (const std::optional<Mode> held_mode = locks_[lock].held_mode) {
+    if (has_pending_notices()) [[unlikely]] {
+      update_notice_scans(heads, lock, std::nullopt);
+    }
     holders_.remove_holder(heads, lock, *held_mode);
   }
   if (has_ranges(heads)) [[unlikely]] {
@@ -38,6 +41,12 @@ void LockQueues::withdraw_request(QueueHeads& heads, MasterLockIndex lock) {
   }
   const PoolIndex pending = std::exchange(locks_[lock].request, 0);
   const std::size_t mode_index = get_mode_index(requests_[pending].request.mode);
+  if (requests_[pending].is_indexed) [[unlikely]] {
+    order_.remove_request(get_queue_id(lock), pending);
+  }
+  if (contention.unreported_request == pending) [[unlikely]] {
+    contention.unreported_request = find_unreported_request(contention, pending);
+  }
   if (requests_[pending].is_suspended) {
     contention.suspended.erase(requests_, pending);
   } else if (requests_[pending].sequence == 0) {
@@ -74,6 +83,9 @@ void LockQueues::force_held_mode(QueueHeads& heads, MasterLockIndex lock, Mode m
   const PoolIndex range_queue = find_range_queue(heads);
   if (range_queue != 0) [[unlikely]] {
     ranges_.remove_holder(range_queue, lock);
+  }
+  if (has_pending_notices()) [[unlikely]] {
+    update_notice_scans(heads, lock, mode);
   }
   if (record.held_mode) {
     holders_.remove_holder(heads, lock, *record.held_mode);
@@ -244,7 +256,10 @@ PoolIndex LockQueues::insert_request(QueueHeads& heads, PoolIndex lock, ModeRequ
       insert_request(heads, lock, request, sequence != 0 ? sequence : ++last_sequence_);
   INTERLOCK_CHECK(!needs_recall(heads, lock, requests_[pending].combined_mode),
                   "a local grant could overtake the queued request of lock={}", lock);
-  const Contention& contention = get_contention(heads);
+  Contention& contention = get_contention(heads);
+  if (sequence != 0) [[unlikely]] {
+    sort_request(contention, pending);
+  }
   report_queued(contention, pending);
   notify_blockers_of_new_request(heads, lock, request.mode);
   report_conversion_deadlock(contention, pending);
@@ -385,44 +400,6 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
               [&](Mode mode) { listener_.handle_blocking(lock, mode); });
 }
 
-void LockQueues::notify_blocker(PoolIndex lock, Mode mode) {
-  if (MasterLock& record = locks_[lock]; (record.notified_modes & get_mode_bit(mode)) == 0) {
-    record.notified_modes |= get_modes_up_to(mode);
-    listener_.handle_blocking(lock, mode);
-  }
-}
-
-[[gnu::noinline]] void LockQueues::notify_blockers(QueueHeads& heads, PoolIndex requester,
-                                                   Mode mode) {
-  if (has_ranges(heads)) {
-    return notify_overlapping_blockers(heads, requester, mode);
-  }
-  const auto notify_other_lock = [&](PoolIndex lock) {
-    if (lock != requester) {
-      notify_blocker(lock, mode);
-    }
-  };
-  visit_modes(get_held_modes(heads) & get_conflict_mask(mode), [&](Mode held_mode) {
-    visit_revocable(heads, get_mode_bit(held_mode), notify_other_lock);
-    if (locks_[requester].held_mode == held_mode && !locks_[requester].is_revocable) {
-      force_held_mode(heads, requester, held_mode);  // Moves it behind the notified prefix.
-    }
-    const IndexList<MasterLock> holders = holders_.get_holders(heads, held_mode);
-    PoolIndex first_unvisited = 0;
-    for (PoolIndex lock = holders.get_back(locks_);
-         first_unvisited != holders.get_front() && !locks_[lock].is_revocable &&
-         !is_at_least(kAllModes[locks_[lock].prefix_notified_mode_index], mode);
-         lock = locks_[lock].links.previous) {
-      first_unvisited = lock;
-    }
-    for (PoolIndex lock = first_unvisited; lock != 0 && lock != requester;
-         lock = holders.get_next(locks_, lock)) {
-      notify_blocker(lock, mode);
-      locks_[lock].prefix_notified_mode_index = get_mode_index(mode);
-    }
-  });
-}
-
 [[gnu::noinline]] void LockQueues::defer_request(QueueHeads& heads, PoolIndex lock,
                                                  ModeRequest request, std::uint64_t sequence) {
   insert_request(heads, lock, request, 0, sequence != 0 ? sequence : ++last_sequence_);
@@ -546,6 +523,7 @@ void LockQueues::restore_request(QueueHeads& heads, PoolIndex lock, ModeRequest 
                                  std::uint64_t sequence) {
   reserve_sequences(sequence);
   const PoolIndex pending = insert_request(heads, lock, request, sequence);
+  sort_request(get_contention(heads), pending);
   notify_blockers_of_new_request(heads, lock, request.mode);
   const Contention& contention = get_contention(heads);
   if (contention.range_queue != 0 && locks_[lock].held_mode) {
@@ -561,7 +539,11 @@ void LockQueues::clear() {
   requests_.clear();
   contentions_.clear();
   ranges_.clear();
-  unreported_locks_.clear();
+  order_.clear();
+  unreported_resources_.clear();
+  notified_resources_.clear();
+  notice_scans_.clear();
+  grant_scan_numbers_ = {};
 }
 
 std::uint32_t LockQueues::count_locks(const QueueHeads& heads, std::uint32_t max_count) const {
@@ -580,11 +562,16 @@ std::uint32_t LockQueues::count_locks(const QueueHeads& heads, std::uint32_t max
   return std::min(count, max_count);
 }
 
-void LockQueues::sort_queue(RequestList& queue) {
+[[gnu::noinline]] void LockQueues::sort_request(Contention& contention, PoolIndex pending) {
+  const PoolIndex lock = requests_[pending].lock;
+  order_.sort_request(get_queue_id(lock),
+                      locks_[lock].held_mode ? contention.converting : contention.waiting, pending);
+}
+
+void LockQueues::sort_deferred_requests(RequestList& queue) {
   std::vector<std::pair<std::uint64_t, PoolIndex>> positions;
   queue.visit_all(requests_, [&](PoolIndex pending) {
-    const PendingRequest& request = requests_[pending];
-    positions.emplace_back(std::max(request.sequence, request.deferred_sequence), pending);
+    positions.emplace_back(requests_[pending].deferred_sequence, pending);
   });
   if (std::ranges::is_sorted(positions)) {
     return;
@@ -629,16 +616,13 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes,
   if (!has_requests(heads)) {
     return;
   }
-  sort_queue(get_contention(heads).waiting);
   while (const PoolIndex pending = get_contention(heads).suspended.get_front()) {
     get_contention(heads).suspended.erase(requests_, pending);
     get_contention(heads).deferred.push_back(requests_, pending);
     requests_[pending].is_suspended = false;
   }
-  sort_queue(get_contention(heads).deferred);
+  sort_deferred_requests(get_contention(heads).deferred);
   decide_requests_ahead_of_waiters(heads, excluded_modes);
-  sort_queue(get_contention(heads).converting);
-  sort_queue(get_contention(heads).waiting);
   if (has_ranges(heads)) {
     wake_all_requests(get_contention(heads));
   }
@@ -646,29 +630,54 @@ void LockQueues::resume_granting(QueueHeads& heads, ModeMask excluded_modes,
   if (!has_requests(heads)) {
     return;
   }
-  const Contention& contention = get_contention(heads);
-  std::uint32_t count = 0;
-  const auto report = [&](PoolIndex pending) {
-    count++ < max_count ? report_queued(contention, pending)
-                        : unreported_locks_.push_back(requests_[pending].lock);
+  Contention& contention = get_contention(heads);
+  contention.last_unreported_sequence = last_sequence_;
+  contention.unreported_request = find_unreported_request(contention, 0);
+  report_requests(contention, max_count);
+  if (const PoolIndex pending = contention.unreported_request) {
+    unreported_resources_.push_back(locks_[requests_[pending].lock].resource);
+  }
+}
+
+[[gnu::noinline]] PoolIndex LockQueues::find_unreported_request(const Contention& contention,
+                                                                PoolIndex pending) const {
+  const auto is_unreported = [&](PoolIndex next) {
+    return next != 0 && requests_[next].sequence <= contention.last_unreported_sequence;
   };
-  contention.converting.visit_all(requests_, report);
-  contention.waiting.visit_all(requests_, report);
+  const bool is_waiter = pending != 0 && !locks_[requests_[pending].lock].held_mode;
+  const RequestList& queue = is_waiter ? contention.waiting : contention.converting;
+  PoolIndex next = pending != 0 ? queue.get_next(requests_, pending) : queue.get_front();
+  if (!is_waiter && !is_unreported(next)) {
+    next = contention.waiting.get_front();
+  }
+  return is_unreported(next) ? next : 0;
+}
+
+std::uint32_t LockQueues::report_requests(Contention& contention, std::uint32_t max_count) {
+  std::uint32_t count = 0;
+  for (; count < max_count && contention.unreported_request != 0; ++count) {
+    const PoolIndex pending = contention.unreported_request;
+    contention.unreported_request = find_unreported_request(contention, pending);
+    report_queued(contention, pending);
+  }
+  return count;
 }
 
 // A slot that another queued lock has taken since only causes a needless report.
-void LockQueues::report_positions(std::uint32_t max_count,
-                                  const std::function<const QueueHeads&(PoolIndex)>& get_heads) {
-  for (std::uint32_t count = 0; count < max_count && has_unreported_positions(); ++count) {
-    PoolIndex lock = 0;
-    if (!unreported_locks_.empty()) {
-      lock = unreported_locks_.front();
-      unreported_locks_.pop_front();
+void LockQueues::report_positions(std::uint32_t max_count, const HeadsFinder& find_heads) {
+  for (std::uint32_t count = 0; count < max_count && has_unreported_positions();) {
+    if (unreported_resources_.empty()) {
+      ++count;
+      if (const PoolIndex lock = ranges_.take_overtaken_waiter();
+          locks_.contains(lock) && is_queued(lock)) {
+        report_queued(get_contention(*find_heads(locks_[lock].resource)), locks_[lock].request);
+      }
+    } else if (const QueueHeads* const heads = find_heads(unreported_resources_.front());
+               heads != nullptr && has_requests(*heads) &&
+               get_contention(*heads).unreported_request != 0) {
+      count += report_requests(get_contention(*heads), max_count - count);
     } else {
-      lock = ranges_.take_overtaken_waiter();
-    }
-    if (locks_.contains(lock) && is_queued(lock)) {
-      report_queued(get_contention(get_heads(locks_[lock].resource)), locks_[lock].request);
+      unreported_resources_.pop_front();
     }
   }
 }

@@ -9,7 +9,8 @@ class LockQueuesDeathTest : public testing::Test, private QueueListener {
  protected:
   PoolIndex create_lock() { return queues_.create_lock(1, MemberId::none, LockId::none); }
 
-  LockQueues queues_{*this};
+  WorkBudget budget_{1024};
+  LockQueues queues_{*this, budget_};
   QueueHeads heads_;
 
  private:

@@ -99,7 +99,8 @@ std::vector<PoolIndex> LockQueues::find_blocked_requests(
                                                                  ModeMask excluded_modes) {
   const PoolIndex queue = find_range_queue(heads);
   std::uint32_t count = 0;
-  while (count < max_count) {
+  for (std::uint64_t examined_count = 0;
+       count < max_count && examined_count < std::uint64_t{2} * max_count; ++examined_count) {
     const PoolIndex lock = ranges_.take_ready_queued(queue);
     if (lock == 0) {
       break;
@@ -115,6 +116,8 @@ std::vector<PoolIndex> LockQueues::find_blocked_requests(
       withdraw_request(heads, lock);
       grant_request(heads, lock, request);
       ++count;
+    } else {
+      ranges_.exclude_request(queue, lock);
     }
   }
   return count;
@@ -142,18 +145,10 @@ std::vector<PoolIndex> LockQueues::find_blocked_requests(
 }
 
 void LockQueues::wake_all_requests(const Contention& contention) {
-  for (const RequestList* list :
-       {&contention.converting, &contention.waiting, &contention.deferred}) {
-    list->visit_all(requests_, [&](PoolIndex pending) {
-      ranges_.wake_request(contention.range_queue, requests_[pending].lock);
-    });
-  }
-}
-
-[[gnu::noinline]] void LockQueues::notify_overlapping_blockers(const QueueHeads& heads,
-                                                               PoolIndex requester, Mode mode) {
-  ranges_.notify_blockers(find_range_queue(heads), requester, mode,
-                          [&](PoolIndex lock) { notify_blocker(lock, mode); });
+  ranges_.wake_excluded_requests(contention.range_queue);
+  contention.deferred.visit_all(requests_, [&](PoolIndex pending) {
+    ranges_.wake_request(contention.range_queue, requests_[pending].lock);
+  });
 }
 
 // A conversion is queued in any case, since that does not change what it waits for.

@@ -12,6 +12,7 @@ struct PendingRequest {
   PoolIndex lock = 0;
   ListLinks links;
   bool is_suspended = false;
+  bool is_indexed = false;              // See QueueOrder.
   Mode combined_mode = Mode::NL;        // Covers the held and the requested mode.
   std::uint64_t sequence = 0;           // 0 while deferred or suspended.
   std::uint64_t deferred_sequence = 0;  // Orders the deferred requests.

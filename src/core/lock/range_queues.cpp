@@ -100,8 +100,11 @@ std::vector<PoolIndex> RangeQueues::collect_overlapping_locks(IntervalForest::Tr
   return locks;
 }
 
-void RangeQueues::notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
-                                  const std::function<void(PoolIndex)>& notify) {
+std::uint64_t RangeQueues::notify_blockers(PoolIndex queue, RangeView range, Mode mode,
+                                           std::uint64_t max_count,
+                                           const std::function<bool(PoolIndex)>& is_selected,
+                                           const std::function<void(PoolIndex)>& notify) {
+  std::uint64_t count = 0;
   for (std::size_t partition = 0; partition < kNotifiedModeSets.size(); ++partition) {
     if ((kNotifiedModeSets[partition] & get_mode_bit(mode)) != 0) {
       continue;
@@ -111,7 +114,15 @@ void RangeQueues::notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
         kNotifiedModeSets.begin());
     visit_modes(get_conflict_mask(mode), [&](Mode held_mode) {
       IntervalForest::Tree& tree = get_tree(queue, partition, held_mode);
-      for (const PoolIndex holder : collect_overlapping_locks(tree, lock)) {
+      std::vector<PoolIndex> holders;
+      forest_.find_record(tree, range, UINT64_MAX, [&](PoolIndex holder) {
+        if (count < max_count && is_selected(holder)) {
+          holders.push_back(holder);
+          ++count;
+        }
+        return count == max_count;
+      });
+      for (const PoolIndex holder : holders) {
         notify(holder);
         forest_.erase_record(tree, holder);
         forest_.insert_record(get_tree(queue, new_partition, held_mode), holder);
@@ -119,6 +130,7 @@ void RangeQueues::notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
       }
     });
   }
+  return count;
 }
 
 void RangeQueues::set_overtaken(PoolIndex queue, PoolIndex lock, bool is_overtaken) {
@@ -208,16 +220,33 @@ PoolIndex RangeQueues::get_or_create_watch(PoolIndex lock) {
 }
 
 void RangeQueues::move_watch(PoolIndex watch, IndexList<Watch>* list) {
-  if (IndexList<Watch>* const previous_list = std::exchange(watches_[watch].list, list)) {
+  Watch& record = watches_[watch];
+  if (IndexList<Watch>* const previous_list = std::exchange(record.list, nullptr)) {
     previous_list->erase(watches_, watch);
+    if (const PoolIndex front = previous_list->get_front()) {
+      watches_[front].list = previous_list;
+    }
+  } else if (record.is_linked) {
+    IndexList<Watch>(record.links.previous).erase(watches_, watch);
   }
+  record.is_linked = list != nullptr;
   if (list != nullptr) {
     list->push_back(watches_, watch);
+    watches_[list->get_front()].list = list;
+  }
+}
+
+void RangeQueues::append_watches(IndexList<Watch>& list, IndexList<Watch>& source) {
+  if (const PoolIndex front = source.get_front()) {
+    watches_[front].list = list.is_empty() ? &list : nullptr;
+    list.append_list(watches_, source);
   }
 }
 
 void RangeQueues::watch_blocker(PoolIndex lock, PoolIndex blocker) {
-  move_watch(watch_indexes_.get_element(lock), &watches_[get_or_create_watch(blocker)].watchers);
+  Watch& record = watches_[get_or_create_watch(blocker)];
+  move_watch(watch_indexes_.get_element(lock),
+             get_request(lock).sequence != 0 ? &record.queued_watchers : &record.deferred_watchers);
 }
 
 void RangeQueues::wake_request(PoolIndex queue, PoolIndex lock) {
@@ -228,9 +257,8 @@ void RangeQueues::wake_request(PoolIndex queue, PoolIndex lock) {
 
 void RangeQueues::wake_watchers(PoolIndex queue, PoolIndex lock) {
   if (const PoolIndex watch = watch_indexes_.get_element(lock)) {
-    while (const PoolIndex watcher = watches_[watch].watchers.get_front()) {
-      wake_request(queue, watches_[watcher].lock);
-    }
+    append_watches(queues_[queue].ready_queued, watches_[watch].queued_watchers);
+    append_watches(queues_[queue].ready_deferred, watches_[watch].deferred_watchers);
   }
 }
 

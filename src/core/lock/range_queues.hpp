@@ -17,7 +17,8 @@ namespace interlock {
 // A request is examined again only when it may have become decidable. It *watches* one lock that
 // blocks it, and becomes *ready* when that lock changes.
 //
-// Invariant: a request is ready, watches a lock that blocks it, or waits for wake_request().
+// Invariant: a request is ready, watches a lock that blocks it, is excluded, or waits for
+// wake_request().
 //
 // A lock that needs no further notice or report is in another tree than one that may need it. So
 // no request visits a lock that an earlier request has already dealt with.
@@ -117,10 +118,13 @@ class RangeQueues {
   // 0. The request then stays behind every overlapping conversion up to that position.
   std::uint64_t fix_conversion_sequence(PoolIndex queue, PoolIndex lock);
 
-  // Calls notify(holder) for each other holder that blocks `mode` for `lock`, unless an earlier
-  // call has found `mode` in its notified_modes. `notify` must add it there.
-  void notify_blockers(PoolIndex queue, PoolIndex lock, Mode mode,
-                       const std::function<void(PoolIndex)>& notify);
+  // Calls notify(holder) for each holder that blocks `mode` in `range` and `is_selected`, unless an
+  // earlier call has found `mode` in its notified_modes. `notify` must add it there. Returns the
+  // number of calls, which is at most `max_count`.
+  std::uint64_t notify_blockers(PoolIndex queue, RangeView range, Mode mode,
+                                std::uint64_t max_count,
+                                const std::function<bool(PoolIndex)>& is_selected,
+                                const std::function<void(PoolIndex)>& notify);
   // Marks the conversion sequence of each queued new range request that overlaps `converter` as
   // outdated, until the next fix_conversion_sequence().
   void mark_overtaken_waiters(PoolIndex queue, PoolIndex converter);
@@ -135,13 +139,20 @@ class RangeQueues {
       std::span<const PoolIndex> holders, std::vector<PoolIndex> requests,
       const std::function<bool(PoolIndex)>& is_blocked) const;
 
+  bool has_ready_queued(PoolIndex queue) const { return !queues_[queue].ready_queued.is_empty(); }
   // These return the lock of a ready request, which then waits for wake_request(), or 0.
   PoolIndex take_ready_queued(PoolIndex queue) { return take_ready(queues_[queue].ready_queued); }
   PoolIndex take_ready_deferred(PoolIndex queue) {
     return take_ready(queues_[queue].ready_deferred);
   }
-  // Needs a request that one of those has just returned.
+  // These two need a request that one of those has just returned, and the second a queued one.
   void watch_blocker(PoolIndex lock, PoolIndex blocker);
+  void exclude_request(PoolIndex queue, PoolIndex lock) {
+    move_watch(watch_indexes_.get_element(lock), &queues_[queue].excluded);
+  }
+  void wake_excluded_requests(PoolIndex queue) {
+    append_watches(queues_[queue].ready_queued, queues_[queue].excluded);
+  }
   void wake_request(PoolIndex queue, PoolIndex lock);
 
   std::uint64_t get_visited_node_count() const {
@@ -175,8 +186,11 @@ class RangeQueues {
   struct Watch {
     PoolIndex lock = 0;
     ListLinks links;
-    IndexList<Watch> watchers;
-    IndexList<Watch>* list = nullptr;  // The list that contains its request, if any.
+    bool is_linked = false;
+    IndexList<Watch> queued_watchers;
+    IndexList<Watch> deferred_watchers;
+    // Only the front of a list points to it, so that a whole list moves in O(1).
+    IndexList<Watch>* list = nullptr;
     std::uint64_t conversion_sequence = 0;
     bool is_overtaken = false;  // conversion_sequence is outdated.
   };
@@ -188,6 +202,7 @@ class RangeQueues {
     IntervalForest::Tree overtaking_conversions = 0;
     IndexList<Watch> ready_queued;
     IndexList<Watch> ready_deferred;
+    IndexList<Watch> excluded;  // Queued, and blocked by no recorded lock.
     std::uint32_t range_lock_count = 0;
   };
 
@@ -210,6 +225,7 @@ class RangeQueues {
   PoolIndex get_or_create_watch(PoolIndex lock);
   // `list` may be null.
   void move_watch(PoolIndex watch, IndexList<Watch>* list);
+  void append_watches(IndexList<Watch>& list, IndexList<Watch>& source);
   void wake_watchers(PoolIndex queue, PoolIndex lock);
   PoolIndex take_ready(const IndexList<Watch>& list);
 

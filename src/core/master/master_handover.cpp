@@ -6,7 +6,8 @@ namespace interlock {
 // A deferred request awaits the answer to a recall, which a suspended owner would buffer.
 bool Master::can_move_resource(PoolIndex resource_index, NodeMask excluded_nodes) const {
   const Resource& resource = resources_[resource_index];
-  bool can_move = !resource.is_restricted() && !resource.is_serving;
+  bool can_move = !resource.is_restricted() && !resource.is_serving &&
+                  !queues_.has_pending_notices(resource_index);
   queues_.visit_locks(resource.queues, [&](PoolIndex lock) {
     const MasterLock& record = queues_.get_lock(lock);
     can_move &= context_.view.contains(record.owner) &&

@@ -185,21 +185,17 @@ WitnessRecordSet::Bound WitnessRecordSet::get_bound(const HashedName& name, Rang
   return bound;
 }
 
-std::vector<WitnessRecordSet::TakenRecord> WitnessRecordSet::take_records(const HashedName& name) {
-  // Erasing the trees as a whole costs less than erasing each record.
-  IndexList<Group> groups(first_groups_.exchange_element(find_head(name), 0));
-  while (const PoolIndex group = groups.get_front()) {
-    forest_.erase_tree(groups_[group].range_records);
-    groups.erase(groups_, group);
-    groups_.free(group);
-  }
+std::vector<WitnessRecordSet::TakenRecord> WitnessRecordSet::take_records(const HashedName& name,
+                                                                          std::uint64_t max_count) {
   std::vector<TakenRecord> witness_records;
-  while (const PoolIndex head = find_head(name)) {
-    if (!is_obsolete(records_[head])) {
+  for (PoolIndex head = find_head(name); head != 0 && max_count != 0; --max_count) {
+    const PoolIndex index = records_[head].links.next;
+    if (!is_obsolete(records_[index])) {
       witness_records.push_back(
-          {records_[head].witness_record, EncodedRange(ranges_.get_range(head))});
+          {records_[index].witness_record, EncodedRange(ranges_.get_range(index))});
     }
-    erase_record(name, head, head);
+    erase_record(name, head, index);
+    head = index != head ? head : 0;
   }
   return witness_records;
 }
@@ -211,7 +207,7 @@ bool WitnessRecordSet::drain_names(std::uint32_t slot_count,
     visit(HashedName(name));
   });
   drain_cursor_ = cursor.value_or(0);
-  return cursor.has_value();
+  return get_size() != 0;
 }
 
 void WitnessRecordSet::trim_memory(TrimBudget& budget) {

@@ -59,10 +59,11 @@ class WitnessRecordSet {
   }
   // Only the records that overlap `range` count.
   Bound get_bound(const HashedName& name, RangeView range = {}) const;
-  // Erases the records of `name`, and returns them.
-  std::vector<TakenRecord> take_records(const HashedName& name);
-  // Calls visit(name) for the records in the next `slot_count` slots. `visit` must take that name's
-  // records. Returns false once the set is empty. No record may be applied after the first call.
+  bool has_records(const HashedName& name) const { return find_head(name) != 0; }
+  // Erases at most `max_count` records of `name`, and returns those that were not obsolete.
+  std::vector<TakenRecord> take_records(const HashedName& name, std::uint64_t max_count);
+  // Calls visit(name) for the records in the next `slot_count` slots. `visit` must take a record of
+  // that name. Returns false once the set is empty. No record may be applied after the first call.
   bool drain_names(std::uint32_t slot_count, const std::function<void(const HashedName&)>& visit);
 
   // Calls visit(name, record, range) for the current records in the slots from `cursor`.

@@ -42,7 +42,7 @@ TEST_F(WitnessRecordSetTest, BoundEqualsThatOfAScan) {
       records_.reset_shards({get_shard(name_)});
       model.clear();
     } else if (step % 333 == 0) {
-      records_.take_records(name_);
+      records_.take_records(name_, UINT64_MAX);
       model.clear();
     }
     records_.erase_obsolete_records(1);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "base/work_budget.hpp"
 #include "protocol/engine_event.hpp"
 #include "protocol/fencing_clock.hpp"
 #include "protocol/outbox.hpp"
@@ -29,6 +30,7 @@ struct NodeContext {
   MonotonicTime failover_end_time = MonotonicTime::min();
   FencingClock fencing_clock;
   Statistics statistics;
+  WorkBudget work_budget{slice_size};
   RequesterObserver* observer = &default_requester_observer;
   mutable std::vector<Event> page_events;  // An output, like `events`.
 

@@ -1,6 +1,5 @@
 #include "recovery/lock_query_service.hpp"
 
-#include <map>
 #include <span>
 
 #include "protocol/validation.hpp"
@@ -8,35 +7,10 @@
 namespace interlock {
 namespace {
 
-struct ListedLock {
-  LockId id = LockId::none;
-  bool is_persistent = false;
-};
-using LocksByOwner = std::map<MemberId, std::vector<ListedLock>>;
-
-// Sends `query` to each owner, with its locks, in parts. Returns their number.
-std::uint32_t send_owner_queries(const NodeContext& context, OwnerQuery query,
-                                 const LocksByOwner& locks_by_owner) {
-  std::uint32_t part_count = 0;
-  const std::string_view name = query.name;
-  for (const auto& [owner, locks] : locks_by_owner) {
-    for (auto first = locks.begin(); first != locks.end(); first += std::ssize(query.locks)) {
-      query.locks.clear();
-      query.persistent_locks.value.clear();
-      for (const ListedLock& lock :
-           std::span(first, first + std::min(kMaxLocksPerMessage, locks.end() - first))) {
-        query.locks.push_back(lock.id);
-        if (lock.is_persistent && context.view.protocol_version >= 9) {
-          query.persistent_locks.value.push_back(lock.id);
-        }
-      }
-      query.name = first == locks.begin() ? name : "";
-      context.send(owner, query);
-      ++part_count;
-    }
-  }
-  return part_count;
-}
+// Includes the work of the origin, which may be this node.
+constexpr std::uint32_t kDescriptionCost = 2 * WorkBudget::kChangeCost;
+// The origin sorts each description.
+constexpr std::uint32_t kWindowCostPerLock = 2;
 
 }  // namespace
 
@@ -84,27 +58,13 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
       handle_message(sender, decode<ResourceQuery>(payload));
     });
   }
-  LockQueryReport report{query.query};
-  LocksByOwner locks_by_owner;
-  if (const PoolIndex resource = serving_.master.get_resources().find(name)) {
-    const LockQueues& queues = serving_.master.get_queues();
-    queues.visit_locks(serving_.master.get_resources()[resource].queues, [&](PoolIndex index) {
-      if (serving_.master.get_witness_link().has_pinned_record(index)) {
-        return;  // The guard that has replaced it is listed.
-      }
-      const MasterLock& lock = queues.get_lock(index);
-      if (context_.view.contains(lock.owner)) {
-        locks_by_owner[lock.owner].push_back({lock.id, lock.is_persistent});
-      } else if (lock.held_mode) {
-        append_lock(route.origin, report,
-                    {{.name = std::string(route.name),
-                      .owner = get_incarnation(lock.owner),
-                      .held_mode = lock.held_mode,
-                      .is_persistent = lock.is_persistent,
-                      .is_retained = true,
-                      .range = decode_range(queues.get_range(index))}});
-      }
-    });
+  ResourceReport report{.epoch = route.epoch,
+                        .origin = route.origin,
+                        .resource = serving_.master.get_resources().find(name),
+                        .report = {query.query}};
+  if (report.resource != 0) {
+    report.name = route.name;
+    list_locks(report);
   } else if (!serving_.directory.is_local(name)) {
     return context_.outbox.send(serving_.directory.get_shard_map().get_directory_node(name), query);
   } else if (const DirectoryAnswer answer = serving_.directory.look_up(name);
@@ -115,43 +75,178 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
     return context_.outbox.send(
         node, ResourceQuery{route, query.query, query.asked_predecessors | get_node_bit(node)});
   }
-  report.part_count =
-      1 + send_owner_queries(context_,
-                             {.origin = route.origin, .query = query.query, .name = route.name},
-                             locks_by_owner);
-  report.ends_part = true;
-  context_.send(route.origin, report);
+  continue_resource_report(std::move(report));
 }
 
-void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& query) {
-  LockQueryReport report{query.query};
-  const LockTable& table = requester_.get_table();
-  const auto append_own_lock = [&](PoolIndex lock) {
-    if (table.is_owned(lock)) {
-      append_lock(query.origin, report, describe_own_lock(lock));
+// An owner's first part leaves at once, with its delegations. So the owner adds exactly those locks
+// that this list lacks, because they are covered or their SplitMessage is in flight.
+void LockQueryService::list_locks(ResourceReport& resource_report) {
+  const LockQueues& queues = serving_.master.get_queues();
+  const WitnessLink& witness_link = serving_.master.get_witness_link();
+  auto& locks = resource_report.locks;
+  locks.resize(kMaxNodeCount);
+  std::vector<PoolIndex> delegations;
+  queues.visit_locks(serving_.master.get_resources()[resource_report.resource].queues,
+                     [&](PoolIndex index) {
+                       const MasterLock& lock = queues.get_lock(index);
+                       if (witness_link.has_pinned_record(index)) {
+                         return;  // The guard that has replaced it is listed.
+                       }
+                       if (!context_.view.contains(lock.owner)) {
+                         resource_report.retained_locks.push_back(index);
+                       } else if (lock.is_delegation) {
+                         delegations.push_back(index);
+                       } else {
+                         locks[get_node(lock.owner)].push_back({lock.id, lock.is_persistent});
+                       }
+                     });
+  for (const PoolIndex index : delegations) {
+    locks[get_node(queues.get_lock(index).owner)].push_back({queues.get_lock(index).id});
+  }
+  visit_nodes(context_.view.nodes, [&](NodeId node) {
+    if (!locks[node].empty()) {
+      send_owner_query(resource_report, node, resource_report.name);
     }
-  };
-  for (const LockId id : query.locks) {
-    if (const PoolIndex lock = table.find_record(id)) {
-      if (requester_.get_grants()[lock].kind == GrantKind::delegation) {
-        context_.observer->revoke_delegation(id);  // The sessions then report their fast locks.
-      }
-      requester_.get_grants().collect_upgrade(lock);
-      append_own_lock(lock);
-      requester_.get_grants().visit_covered_locks(lock, append_own_lock);
+  });
+}
+
+void LockQueryService::send_owner_query(ResourceReport& resource_report, NodeId node,
+                                        std::string_view name) {
+  OwnerQuery query{
+      .origin = resource_report.origin, .query = resource_report.report.query, .name = name};
+  PageVector<ListedLock>& locks = resource_report.locks[node];
+  const std::size_t count = std::min<std::size_t>(locks.size(), kMaxLocksPerMessage);
+  for (const ListedLock& lock : std::span(locks).last(count)) {
+    query.locks.push_back(lock.id);
+    if (lock.is_persistent && context_.view.protocol_version >= 9) {
+      query.persistent_locks.value.push_back(lock.id);
     }
   }
-  for (const LockId id : requester_.get_link().get_splitting_locks()) {
-    if (const PoolIndex lock = table.find_record(id);
-        lock != 0 && table[lock].binding.get_state() == Binding::splitting &&
-        table[lock].name.get_view() == query.name) {
-      append_own_lock(lock);
+  locks.resize(locks.size() - count);
+  context_.work_budget.consume_units(count * kDescriptionCost);
+  context_.send(context_.view.members[node], query);
+  ++resource_report.owner_part_count;
+}
+
+void LockQueryService::continue_resource_report(ResourceReport resource_report) {
+  if (resource_report.epoch != context_.view.epoch) {
+    return;  // The origin repeats its query.
+  }
+  auto& [epoch, origin, resource, name, report, owner_part_count, locks, retained_locks] =
+      resource_report;
+  const LockQueues& queues = serving_.master.get_queues();
+  std::uint64_t allowance = context_.work_budget.get_allowance(kDescriptionCost);
+  for (; allowance != 0 && !retained_locks.empty(); --allowance, retained_locks.pop_back()) {
+    const PoolIndex index = retained_locks.back();
+    context_.work_budget.consume_units(kDescriptionCost);
+    if (!queues.get_locks().contains(index)) {
+      continue;
+    }
+    if (const MasterLock& lock = queues.get_lock(index);
+        lock.held_mode && !context_.view.contains(lock.owner) &&
+        serving_.master.get_resources().get_name(lock.resource).bytes == name) {
+      append_lock(origin, report,
+                  {{.name = name,
+                    .owner = get_incarnation(lock.owner),
+                    .held_mode = lock.held_mode,
+                    .is_persistent = lock.is_persistent,
+                    .is_retained = true,
+                    .range = decode_range(queues.get_range(index))}});
     }
   }
-  report.lacks_persistent_lock.value = std::ranges::any_of(
-      query.persistent_locks.value, [&](LockId id) { return table.find_lock(id) == 0; });
+  bool is_complete = retained_locks.empty();
+  for (NodeId node = 0; node < locks.size(); ++node) {
+    while (allowance != 0 && !locks[node].empty()) {
+      allowance -= std::min<std::uint64_t>(allowance, kMaxLocksPerMessage);
+      send_owner_query(resource_report, node, {});
+    }
+    is_complete &= locks[node].empty();
+  }
+  if (!is_complete) {
+    return tasks_.schedule_task([this, rest = std::move(resource_report)]() mutable {
+      continue_resource_report(std::move(rest));
+    });
+  }
+  report.part_count = 1 + owner_part_count;
   report.ends_part = true;
-  context_.send(query.origin, report);
+  context_.send(origin, report);
+}
+
+// The locks are listed at once, since a later split would hide one from both lists.
+void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& query) {
+  OwnerReport owner_report{.origin = query.origin,
+                           .report = {query.query},
+                           .persistent_locks = query.persistent_locks.value};
+  PageVector<LockId>& locks = owner_report.locks;
+  const LockTable& table = requester_.get_table();
+  const RevocableGrants& grants = requester_.get_grants();
+  locks.assign(query.locks.begin(), query.locks.end());
+  for (const LockId id : query.locks) {
+    if (const PoolIndex lock = table.find_record(id);
+        lock != 0 && grants[lock].kind == GrantKind::delegation) {
+      context_.observer->revoke_delegation(id);  // The sessions then report their fast locks.
+      grants.visit_covered_locks(
+          lock, [&](PoolIndex covered) { locks.push_back(table.get_lock_id(covered)); });
+    }
+  }
+  if (!query.name.empty()) {
+    std::ranges::copy_if(
+        requester_.get_link().get_splitting_locks(), std::back_inserter(locks), [&](LockId id) {
+          context_.work_budget.consume_units(1);
+          const PoolIndex lock = table.find_record(id);
+          return lock != 0 && table[lock].binding.get_state() == Binding::splitting &&
+                 table[lock].name.get_view() == query.name;
+        });
+  }
+  if (locks.size() > context_.work_budget.get_allowance(kDescriptionCost) ||
+      (std::ssize(locks) >= kMaxLocksPerMessage && is_window_full()) ||
+      !continue_report(owner_report)) {
+    if (owner_reports_.empty()) {
+      tasks_.schedule_task([this] { continue_reports(); });
+    }
+    owner_reports_.push_back(std::move(owner_report));
+  }
+}
+
+bool LockQueryService::continue_report(OwnerReport& owner_report) {
+  auto& [origin, report, locks, described_count, persistent_locks] = owner_report;
+  const LockTable& table = requester_.get_table();
+  const std::size_t count = std::min<std::size_t>(
+      locks.size() - described_count, context_.work_budget.get_allowance(kDescriptionCost));
+  context_.work_budget.consume_units((count + 1) * kDescriptionCost);
+  for (const LockId id : std::span(locks).subspan(described_count, count)) {
+    if (const PoolIndex lock = table.find_record(id); lock != 0 && table.is_owned(lock)) {
+      requester_.get_grants().collect_upgrade(lock);
+      append_lock(origin, report, describe_own_lock(lock));
+    }
+  }
+  described_count += count;
+  if (std::ssize(locks) >= kMaxLocksPerMessage) {
+    slice_window_.record_slice(context_.now, count * kWindowCostPerLock);
+    slice_window_.try_start_barrier(barrier_);
+  }
+  report.ends_part = described_count == locks.size();
+  if (report.ends_part) {
+    report.lacks_persistent_lock.value =
+        std::ranges::any_of(persistent_locks, [&](LockId id) { return table.find_lock(id) == 0; });
+    context_.send(origin, report);
+  }
+  return report.ends_part;
+}
+
+void LockQueryService::continue_reports() {
+  if (is_window_full()) {
+    return tasks_.schedule_retry([this] { continue_reports(); });
+  }
+  while (continue_report(owner_reports_.front())) {
+    owner_reports_.pop_front();
+    if (owner_reports_.empty() || context_.work_budget.is_spent()) {
+      break;
+    }
+  }
+  if (!owner_reports_.empty()) {
+    tasks_.schedule_task([this] { continue_reports(); });
+  }
 }
 
 ReportedLock LockQueryService::describe_own_lock(PoolIndex lock) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "keeper/keeper.hpp"
+#include "protocol/slice_window.hpp"
 #include "recovery/deferred_tasks.hpp"
 #include "recovery/serving_roles.hpp"
 
@@ -12,17 +13,51 @@ namespace interlock {
 class LockQueryService {
  public:
   LockQueryService(NodeContext& context, ServingRoles& serving, Requester& requester,
-                   const Keeper& keeper, DeferredTasks& tasks)
+                   const Keeper& keeper, MemberBarrier& barrier, DeferredTasks& tasks)
       : context_(context),
         serving_(serving),
         requester_(requester),
         keeper_(keeper),
+        barrier_(barrier),
         tasks_(tasks) {}
 
   void handle_message(MemberId sender, const ResourceQuery& query);
   void handle_message(MemberId sender, const OwnerQuery& query);
 
  private:
+  struct ListedLock {
+    LockId id = LockId::none;
+    bool is_persistent = false;
+  };
+  // The locks that a resource had when its query arrived, as far as they have not been passed on.
+  struct ResourceReport {
+    std::uint32_t epoch = 0;
+    MemberId origin = MemberId::none;
+    PoolIndex resource = 0;
+    std::string name;
+    LockQueryReport report;
+    std::uint32_t owner_part_count = 0;
+    std::vector<PageVector<ListedLock>> locks;  // By owner.
+    PageVector<PoolIndex> retained_locks;
+  };
+  // The answer to one OwnerQuery.
+  struct OwnerReport {
+    MemberId origin = MemberId::none;
+    LockQueryReport report;
+    PageVector<LockId> locks;
+    std::size_t described_count = 0;
+    std::vector<LockId> persistent_locks;
+  };
+
+  // Describes as many locks as the budget allows, and returns whether the answer is complete.
+  bool continue_report(OwnerReport& owner_report);
+  void continue_reports();
+  bool is_window_full() const { return slice_window_.get_next_time() > context_.now; }
+  void list_locks(ResourceReport& resource_report);
+  // Sends one part with the last locks of `node`.
+  void send_owner_query(ResourceReport& resource_report, NodeId node, std::string_view name);
+  // Passes on as many as the budget allows, and then schedules itself.
+  void continue_resource_report(ResourceReport resource_report);
   // Has the locks on `name` restored, if this node takes it over. Returns false while a query
   // must wait for that.
   bool try_restore_name(const HashedName& name, NodeMask asked_predecessors);
@@ -34,7 +69,10 @@ class LockQueryService {
   ServingRoles& serving_;
   Requester& requester_;
   const Keeper& keeper_;
+  MemberBarrier& barrier_;
   DeferredTasks& tasks_;
+  SliceWindow slice_window_;
+  std::deque<OwnerReport> owner_reports_;  // Unless it is empty, a task continues them.
 };
 
 }  // namespace interlock

@@ -11,36 +11,67 @@ constexpr std::size_t kMaxChangesPerMessage = 448;
 }  // namespace
 
 std::uint64_t KeeperLink::send_request(LockChangeRequest request, ReplyHandler handle_reply) {
-  request.number = last_number_ + 1;
-  if (request.changes.size() <= kMaxChangesPerMessage) {
-    context_.outbox.append_message(frames_, request);
-  } else {
-    const std::vector<LockChange> changes = std::move(request.changes);
-    for (std::size_t start = 0; start < changes.size(); start += kMaxChangesPerMessage) {
-      const std::size_t end = std::min(start + kMaxChangesPerMessage, changes.size());
-      request.changes.assign(changes.data() + start, changes.data() + end);
-      request.is_continued = end != changes.size();
-      context_.outbox.append_message(frames_, request);
-    }
-  }
-  return enqueue_frames(/*is_change=*/true, std::move(handle_reply));
+  const std::uint64_t number = begin_request();
+  append_part(number, std::move(request));
+  finish_request(number, std::move(handle_reply));
+  return number;
 }
 
-std::uint64_t KeeperLink::enqueue_frames(bool is_change, ReplyHandler handle_reply) {
+std::uint64_t KeeperLink::create_request(bool is_change) {
   requests_.emplace_hint(requests_.end(), ++last_number_,
-                         PendingRequest{std::string(frames_.get_bytes()), std::move(handle_reply),
-                                        context_.now, is_change});
-  frames_.clear();
+                         PendingRequest{.start_time = context_.now, .is_change = is_change});
   pending_change_count_ += is_change ? 1 : 0;
-  send_backlog();
   return last_number_;
+}
+
+void KeeperLink::append_part(std::uint64_t number, LockChangeRequest part) {
+  part.number = number;
+  if (part.changes.size() <= kMaxChangesPerMessage) {
+    context_.outbox.append_message(frames_, part);
+  } else {
+    const std::vector<LockChange> changes = std::move(part.changes);
+    const bool is_continued = part.is_continued;
+    for (std::size_t start = 0; start < changes.size(); start += kMaxChangesPerMessage) {
+      const std::size_t end = std::min(start + kMaxChangesPerMessage, changes.size());
+      part.changes.assign(changes.data() + start, changes.data() + end);
+      part.is_continued = is_continued || end != changes.size();
+      context_.outbox.append_message(frames_, part);
+    }
+  }
+  store_frames(number);
+}
+
+void KeeperLink::store_frames(std::uint64_t number) {
+  PendingRequest& request = requests_.at(number);
+  request.size += request.parts.emplace_back(frames_.get_bytes()).size();
+  frames_.clear();
+}
+
+void KeeperLink::finish_request(std::uint64_t number, ReplyHandler handle_reply) {
+  PendingRequest& request = requests_.at(number);
+  request.handle_reply = std::move(handle_reply);
+  request.is_finished = true;
+  send_backlog();
+}
+
+void KeeperLink::discard_request(std::uint64_t number) {
+  requests_.erase(number);
+  --pending_change_count_;
+  send_backlog();
 }
 
 void KeeperLink::send_backlog() {
   auto entry = requests_.upper_bound(last_sent_number_);
-  for (; entry != requests_.end() && unanswered_size_ < kMaxUnansweredSize; ++entry) {
-    context_.outbox.send_bytes(get_node(keeper_), entry->second.frames);
-    unanswered_size_ += entry->second.frames.size();
+  for (; entry != requests_.end() && entry->second.is_finished &&
+         unanswered_size_ < kMaxUnansweredSize;
+       ++entry) {
+    const PendingRequest& request = entry->second;
+    context_.outbox.send_bytes(get_node(keeper_), request.parts[sent_part_count_++]);
+    if (sent_part_count_ != request.parts.size()) {
+      return;
+    }
+    sent_part_count_ = 0;
+    unanswered_size_ += request.size;
     last_sent_number_ = entry->first;
   }
   if (entry == requests_.end()) {
@@ -64,7 +95,7 @@ void KeeperLink::handle_message(MemberId sender, const KeeperReply& reply) {
     return entry->second.handle_reply(reply);
   }
   const PendingRequest request = std::move(requests_.extract(entry).mapped());
-  unanswered_size_ -= request.frames.size();
+  unanswered_size_ -= request.size;
   pending_change_count_ -= request.is_change ? 1 : 0;
   send_backlog();
   if (request.handle_reply) {
@@ -85,7 +116,7 @@ void KeeperLink::install_view() {
       entry = requests_.erase(entry);
     }
   }
-  last_sent_number_ = unanswered_size_ = 0;
+  last_sent_number_ = sent_part_count_ = unanswered_size_ = 0;
   send_backlog();
   for (const ReplyHandler& handle_reply : handlers) {
     handle_reply({.outcome = KeeperOutcome::keeper_changed});

@@ -10,7 +10,11 @@ namespace {
 // The cache misses of this many insertions overlap.
 constexpr std::size_t kInsertionBatchSize = 16;
 
-std::uint64_t hash_lock_index(PoolIndex lock) { return lock * 0x9e3779b97f4a7c15U; }
+// One multiplication would spread consecutive locks so evenly that all segments grow in one step.
+std::uint64_t hash_lock_index(PoolIndex lock) {
+  const std::uint64_t product = lock * 0x9e3779b97f4a7c15U;
+  return (product ^ product >> 32) * 0x9e3779b97f4a7c15U;
+}
 
 }  // namespace
 

@@ -56,18 +56,54 @@ std::uint64_t PersistentLockPublisher::publish_grant(PoolIndex lock, ReplyHandle
 }
 
 // The group is new, since the handle's group may still have the locks that it has orphaned.
-void PersistentLockPublisher::publish_prepare(PoolIndex transaction,
-                                              std::span<const PoolIndex> locks,
-                                              ReplyHandler handle_reply) {
+GroupDescription PersistentLockPublisher::create_prepared_group(PoolIndex transaction) {
   TransactionRecord& record = table_.get_transactions()[transaction];
   const StoredId group = issue_id();
   record.pending_group_number = group.number;
-  LockChangeRequest request{.group = {{group, record.id, record.label, record.global_id}}};
-  request.changes.reserve(locks.size());
+  return {group, record.id, record.label, record.global_id};
+}
+
+void PersistentLockPublisher::publish_prepared_locks(std::uint64_t number,
+                                                     const GroupDescription& group,
+                                                     std::span<const PoolIndex> locks,
+                                                     bool is_continued) {
+  LockChangeRequest part{.group = group, .is_continued = is_continued};
+  part.changes.reserve(locks.size());
   for (const PoolIndex lock : locks) {
-    request.changes.push_back(raise_mode(lock));
+    part.changes.push_back(raise_mode(lock));
   }
-  link_.send_request(std::move(request), std::move(handle_reply));
+  link_.append_part(number, std::move(part));
+}
+
+void PersistentLockPublisher::begin_sliced_end(PoolIndex transaction) {
+  SlicedEnd& end = sliced_ends_[transaction] = {link_.begin_request()};
+  end.handlers.emplace_back();
+}
+
+void PersistentLockPublisher::finish_end_slice(PoolIndex transaction, bool is_last) {
+  SlicedEnd& end = sliced_ends_.at(transaction);
+  link_.append_part(end.request_number,
+                    {.changes = std::exchange(end.changes, {}), .is_continued = !is_last});
+  if (!is_last) {
+    end.handlers.emplace_back();
+    return;
+  }
+  link_.finish_request(end.request_number, [this, handlers = std::move(end.handlers)](
+                                               const KeeperReply& /*reply*/) mutable {
+    std::ranges::move(handlers, std::back_inserter(answered_slices_));
+  });
+  sliced_ends_.erase(transaction);
+}
+
+void PersistentLockPublisher::run_slice() {
+  link_.send_backlog();
+  if (!answered_slices_.empty()) {
+    const std::vector<ReplyHandler> handlers = std::move(answered_slices_.front());
+    answered_slices_.pop_front();
+    for (const ReplyHandler& handle_reply : handlers) {
+      handle_reply({});
+    }
+  }
 }
 
 bool PersistentLockPublisher::is_prepared(PoolIndex lock) const {
@@ -149,13 +185,18 @@ void PersistentLockPublisher::publish_end(PoolIndex lock, LockChangeType type,
   publications_.set_publication(lock,
                                 {publication.id, publication.mode, PublicationRole::former_holder});
   const MasterBinding& binding = table_[lock].binding;
-  send_change({type,
-               publication.id,
-               publication.mode,
-               {},
-               table_.get_lock_id(lock),
-               binding.get_state() == Binding::bound ? binding.get_handle() : 0},
-              std::move(handle_reply));
+  LockChange change{type,
+                    publication.id,
+                    publication.mode,
+                    {},
+                    table_.get_lock_id(lock),
+                    binding.get_state() == Binding::bound ? binding.get_handle() : 0};
+  const auto end = sliced_ends_.find(table_[lock].transaction);
+  if (end == sliced_ends_.end()) {
+    return send_change(std::move(change), std::move(handle_reply));
+  }
+  end->second.changes.push_back(std::move(change));
+  end->second.handlers.back().push_back(std::move(handle_reply));
 }
 
 void PersistentLockPublisher::publish_label(PoolIndex transaction, std::uint64_t group_number,
@@ -263,11 +304,11 @@ void PersistentLockPublisher::record_guard(PoolIndex lock, StoredId id, const Ad
   }
 }
 
-void PersistentLockPublisher::trim_memory() {
+void PersistentLockPublisher::trim_memory(TrimBudget& budget) {
   publications_.trim_memory();
   trim_hash_table(claims_);
   trim_hash_table(adopted_locks_);
-  trim_hash_table(provisional_locks_);
+  provisional_locks_.trim_memory(budget);
   if (context_.view.departures.empty()) {
     predecessors_.clear();
     trim_hash_table(predecessors_);

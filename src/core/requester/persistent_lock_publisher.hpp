@@ -1,9 +1,11 @@
 // Keeps the lock log informed of this node's persistent locks.
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "base/page_containers.hpp"
+#include "base/sparse_array.hpp"
 #include "requester/keeper_link.hpp"
 #include "requester/lock_table.hpp"
 #include "requester/publication_table.hpp"
@@ -45,12 +47,14 @@ class PersistentLockPublisher {
   }
   // A provisional lock is persistent only if its unanswered prepare succeeds. So
   // LockRecord::is_persistent proves nothing about the log, and no request may rely on it.
-  bool is_provisional(LockId lock) const { return provisional_locks_.contains(lock); }
-  void set_provisional(LockId lock, bool is_provisional) {
-    if (is_provisional) {
-      provisional_locks_.insert(lock);
-    } else {
-      provisional_locks_.erase(lock);
+  bool is_provisional(LockId lock) const {
+    return lock != LockId::none && provisional_locks_.get_element(get_record_index(lock)) ==
+                                       static_cast<std::uint64_t>(lock);
+  }
+  void set_provisional(LockId lock, bool is_set) {
+    if (is_set || is_provisional(lock)) {
+      provisional_locks_.exchange_element(get_record_index(lock),
+                                          is_set ? static_cast<std::uint64_t>(lock) : 0);
     }
   }
   // Needs an undelivered grant. For a claimed lock, it commits the adoption. Returns the number of
@@ -85,9 +89,21 @@ class PersistentLockPublisher {
   // `lock`. `type` is `release`, `orphan` or `abandon`.
   void publish_end(PoolIndex lock, LockChangeType type, ReplyHandler handle_reply);
   void publish_label(PoolIndex transaction, std::uint64_t group_number, ReplyHandler handle_reply);
-  // `locks` must be persistent, and above NL. Sets TransactionRecord::pending_group_number.
-  void publish_prepare(PoolIndex transaction, std::span<const PoolIndex> locks,
-                       ReplyHandler handle_reply);
+  // Sets TransactionRecord::pending_group_number, and returns the group for
+  // publish_prepared_locks().
+  GroupDescription create_prepared_group(PoolIndex transaction);
+  // Appends `locks`, which must be persistent and above NL, to that request of the KeeperLink.
+  void publish_prepared_locks(std::uint64_t number, const GroupDescription& group,
+                              std::span<const PoolIndex> locks, bool is_continued);
+  // The calls of publish_end() for the locks of the ended `transaction` take effect together, and
+  // ahead of every later change, until finish_end_slice() `is_last`.
+  void begin_sliced_end(PoolIndex transaction);
+  void finish_end_slice(PoolIndex transaction, bool is_last);
+  // Large requests are sent in slices, and so are their replies handled.
+  bool has_background_work() const {
+    return link_.has_partly_sent_request() || !answered_slices_.empty();
+  }
+  void run_slice();
   // The releases and orphans of `operation` take effect together.
   void publish_atomically(const auto& operation) {
     is_batch_open_ = true;
@@ -125,7 +141,7 @@ class PersistentLockPublisher {
   Adoption describe_adoption(PoolIndex lock) const;
   void record_delivery(PoolIndex lock);
 
-  void trim_memory();
+  void trim_memory(TrimBudget& budget);
 
  private:
   struct AdoptedLock {
@@ -137,6 +153,12 @@ class PersistentLockPublisher {
   struct UnloggedLowering {
     Mode prior_mode = Mode::NL;
     std::uint32_t change_count = 0;
+  };
+
+  struct SlicedEnd {
+    std::uint64_t request_number = 0;
+    std::vector<LockChange> changes;                  // Of the current slice.
+    std::vector<std::vector<ReplyHandler>> handlers;  // By slice.
   };
 
   Mode get_held_mode(PoolIndex lock) const {
@@ -167,11 +189,13 @@ class PersistentLockPublisher {
   PageHashMap<PoolIndex, Adoption> replaced_locks_;  // Until the guard is granted.
   PageHashMap<LockId, MemberId> predecessors_;       // Until every recovery has ended.
   PageHashMap<LockId, UnloggedLowering> unlogged_lowerings_;
-  PageHashSet<LockId> provisional_locks_;
+  SparseArray<std::uint64_t> provisional_locks_;  // The ID of each, by its index.
   std::vector<LockId> refused_adopters_;
   bool is_batch_open_ = false;
   std::vector<LockChange> batch_;
   std::vector<ReplyHandler> batch_handlers_;
+  std::map<PoolIndex, SlicedEnd> sliced_ends_;  // By transaction.
+  std::deque<std::vector<ReplyHandler>> answered_slices_;
 };
 
 }  // namespace interlock

@@ -230,7 +230,7 @@ void Requester::trim_memory(TrimBudget& budget) {
   acknowledgements_.trim_memory(budget);
   grants_.trim_memory(budget);
   unsent_requests_.trim_memory();
-  link_.get_publisher().trim_memory();
+  link_.get_publisher().trim_memory(budget);
 }
 
 }  // namespace interlock

@@ -115,10 +115,10 @@ Status TransactionOperations::end_transaction(TransactionHandle handle,
     acknowledgements_.set_target(acknowledgement, target);
   }
   transactions_[index].is_ending = transactions_[index].is_ended = true;
-  if (!transactions_[index].global_id.empty()) [[unlikely]] {
-    release_prepared_locks({index, acknowledgement, options});
+  if (transactions_[index].global_id.empty() ||
+      release_prepared_locks({index, acknowledgement, options})) [[likely]] {
+    release_slice({index, acknowledgement, options});
   }
-  release_slice({index, acknowledgement, options});
   return {};
 }
 
@@ -133,6 +133,12 @@ void TransactionOperations::run_slice() {
   if (!preparing_transactions_.empty()) {
     static_cast<void>(prepare_end(preparing_transactions_.front()));  // It may have ended since.
     preparing_transactions_.pop_front();
+  }
+  if (!prepared_ends_.empty()) {
+    continue_prepared_end();
+  }
+  if (completer_.get_publisher().has_background_work()) {
+    completer_.get_publisher().run_slice();
   }
   if (can_resume_ends()) {
     std::ranges::copy(std::exchange(suspended_transactions_, {}),
@@ -154,22 +160,59 @@ void TransactionOperations::continue_end(EndingTransaction ending) {
 }
 
 // They end in one record of the log, whatever their number.
-[[gnu::noinline]] void TransactionOperations::release_prepared_locks(
+[[gnu::noinline]] bool TransactionOperations::release_prepared_locks(
     const EndingTransaction& ending) {
-  std::vector<PoolIndex> locks;
+  const TransactionRecord& transaction = transactions_[ending.transaction];
+  PersistentLockPublisher& publisher = completer_.get_publisher();
+  std::vector<LockId> locks;
   const auto add_lock = [&](PoolIndex lock) {
     if (table_[lock].is_persistent && !table_[lock].is_attached) {
-      locks.push_back(lock);
+      locks.push_back(table_.get_lock_id(lock));
     }
   };
-  transactions_[ending.transaction].active_locks.visit_all(table_.get_locks(), add_lock);
-  transactions_[ending.transaction].granted_locks.visit_all(table_.get_locks(), add_lock);
+  transaction.active_locks.visit_all(table_.get_locks(), add_lock);
+  transaction.granted_locks.visit_all(table_.get_locks(), add_lock);
   context_.observer->record_atomic_change(locks.size());
-  completer_.get_publisher().publish_atomically([&] {
-    for (const PoolIndex lock : locks) {
+  if (locks.size() <= context_.slice_size) {
+    publisher.publish_atomically([&] {
+      for (const LockId id : locks) {
+        completer_.release_lock(table_.find_record(id), ending.options, ending.acknowledgement);
+      }
+    });
+    return true;
+  }
+  publisher.begin_sliced_end(ending.transaction);
+  while (!transaction.active_locks.is_empty()) {
+    release_next_lock(ending);
+  }
+  prepared_ends_.push_back({ending, std::move(locks)});
+  return false;
+}
+
+void TransactionOperations::continue_prepared_end() {
+  PreparedEnd& ending = prepared_ends_.front();
+  const std::size_t end =
+      std::min(ending.locks.size(), ending.released_count + context_.slice_size);
+  for (; ending.released_count < end; ++ending.released_count) {
+    if (const PoolIndex lock = table_.find_record(ending.locks[ending.released_count]);
+        lock != 0 && table_[lock].transaction == ending.transaction) {
       completer_.release_lock(lock, ending.options, ending.acknowledgement);
     }
-  });
+  }
+  completer_.get_publisher().finish_end_slice(ending.transaction, end == ending.locks.size());
+  if (end == ending.locks.size()) {
+    release_slice(ending);
+    prepared_ends_.pop_front();
+  }
+}
+
+inline void TransactionOperations::release_next_lock(const EndingTransaction& ending) {
+  const PoolIndex lock = get_next_lock(transactions_[ending.transaction]);
+  if (table_[lock].is_attached) {
+    table_.set_attachment(lock, 0);
+  } else {
+    completer_.release_lock(lock, ending.options, ending.acknowledgement);
+  }
 }
 
 void TransactionOperations::release_slice(EndingTransaction ending) {
@@ -184,12 +227,7 @@ void TransactionOperations::release_slice(EndingTransaction ending) {
   };
   completer_.get_publisher().publish_atomically([&] {
     for (std::size_t count = 0; count < get_slice_size() && transaction.lock_count != 0; ++count) {
-      const PoolIndex lock = get_next_lock(transaction);
-      if (table_[lock].is_attached) {
-        table_.set_attachment(lock, 0);
-      } else {
-        completer_.release_lock(lock, ending.options, ending.acknowledgement);
-      }
+      release_next_lock(ending);
     }
   });
   if (transaction.lock_count == 0) {

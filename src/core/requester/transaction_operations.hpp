@@ -39,14 +39,16 @@ class TransactionOperations {
   // A large transaction cancels, detaches and releases in slices.
   bool has_background_work() const {
     return can_continue_ends() || !preparing_transactions_.empty() || cancellation_cursor_ ||
-           needs_cancellation_scan_ || can_resume_ends();
+           needs_cancellation_scan_ || can_resume_ends() || !prepared_ends_.empty() ||
+           completer_.get_publisher().has_background_work();
   }
   void run_slice();
   void set_reduced_lockspaces(LockspaceMask lockspaces) { reduced_lockspaces_ = lockspaces; }
   bool has_orphaning_transaction() const {
     const auto is_orphaning = [](const auto& ending) { return ending.options.orphan; };
     return std::ranges::any_of(ending_transactions_, is_orphaning) ||
-           std::ranges::any_of(suspended_transactions_, is_orphaning);
+           std::ranges::any_of(suspended_transactions_, is_orphaning) ||
+           std::ranges::any_of(prepared_ends_, is_orphaning);
   }
 
  private:
@@ -54,6 +56,11 @@ class TransactionOperations {
     PoolIndex transaction = 0;
     PoolIndex acknowledgement = 0;
     ReleaseOptions options;
+  };
+
+  struct PreparedEnd : EndingTransaction {
+    std::vector<LockId> locks;  // The persistent ones.
+    std::size_t released_count = 0;
   };
 
   bool has_keeper_backlog() const {
@@ -69,7 +76,10 @@ class TransactionOperations {
                                                : transaction.active_locks.get_front();
   }
   void release_slice(EndingTransaction ending);
-  void release_prepared_locks(const EndingTransaction& ending);
+  void release_next_lock(const EndingTransaction& ending);
+  // Returns false if that continues in slices.
+  bool release_prepared_locks(const EndingTransaction& ending);
+  void continue_prepared_end();
 
   NodeContext& context_;
   LockspaceQuotas& quotas_;
@@ -80,6 +90,7 @@ class TransactionOperations {
   const ReleaseWindow& release_window_;
   std::deque<EndingTransaction> ending_transactions_;
   std::vector<EndingTransaction> suspended_transactions_;  // Until the keeper has caught up.
+  std::deque<PreparedEnd> prepared_ends_;  // They wait for nothing, since they hold up the log.
   std::deque<TransactionHandle> preparing_transactions_;
   ScanCursor cancellation_cursor_;  // In the pool of requests.
   bool needs_cancellation_scan_ = false;

@@ -12,7 +12,7 @@ Result<PoolIndex> TransactionPreparer::find_unprepared_transaction(
     return make_unknown_transaction_error();
   }
   INTERLOCK_RETURN_IF_ERROR(validate_global_id(context_.view.lockspaces.remove_tag(global_id)));
-  if (!transactions_[transaction].global_id.empty()) {
+  if (!transactions_[transaction].global_id.empty() || preparations_.contains(handle)) {
     return make_argument_error("the transaction is already prepared");
   }
   return transaction;
@@ -79,59 +79,132 @@ Status TransactionPreparer::prepare_transaction(TransactionHandle handle,
   preparation.acknowledgement =
       requester_.get_acknowledgements().create_record({.acknowledge = true}, target, LockId::none);
   for (const LockId id : preparation.locks) {
-    const LockIndex lock = table_.find_lock(id);
-    if (table_[lock].is_persistent) {
-      continue;
+    if (!table_[get_record_index(id)].is_persistent) {
+      publisher_.set_provisional(id, true);
+      preparation.converted_locks.push_back(id);
     }
+  }
+  context_.observer->record_atomic_change(preparation.locks.size());
+  preparation.unsent_conversion_count = preparation.pending_conversion_count =
+      preparation.converted_locks.size();
+  if (preparation.unsent_conversion_count > context_.slice_size) {
+    converting_transactions_.push_back(handle);
+  } else {
+    convert_locks(handle);
+  }
+  return {};
+}
+
+PoolIndex TransactionPreparer::find_prepared_lock(TransactionHandle handle, LockId id) const {
+  const PoolIndex transaction = transactions_.find_transaction(handle);
+  const PoolIndex lock = table_.find_lock(id);
+  return lock != 0 && transaction != 0 && table_[lock].transaction == transaction &&
+                 table_[lock].held_mode != Mode::NL
+             ? lock
+             : 0;
+}
+
+bool TransactionPreparer::convert_locks(TransactionHandle handle) {
+  Preparation& preparation = preparations_.at(handle);
+  std::size_t& unsent_count = preparation.unsent_conversion_count;
+  for (std::uint32_t count = 0;
+       count < context_.slice_size && unsent_count != 0 && preparation.status == StatusCode::ok;
+       ++count) {
+    const LockId id = preparation.converted_locks.end()[-static_cast<std::ptrdiff_t>(unsent_count)];
+    const PoolIndex lock = find_prepared_lock(handle, id);
+    // The application may have changed the lock or ended the transaction since an earlier slice.
+    if (lock == 0 || table_[lock].request != 0 ||
+        transactions_[table_[lock].transaction].is_ending) {
+      preparation.status = StatusCode::cancelled;
+      break;
+    }
+    requester_.get_grants().collect_upgrade(lock);
+    publisher_.set_provisional(id, false);
     const Status status = requester_.request_conversion(
         id, table_[lock].held_mode.value_or(Mode::NL), {.persistent = true}, {});
     INTERLOCK_CHECK(status.is_ok(), "a held lock refused its own mode: {}", status.get_message());
     table_.get_request(lock).purpose = RequestPurpose::preparation;
     publisher_.set_provisional(id, true);
-    preparation.converted_locks.push_back(id);
+    --unsent_count;
+    ++sent_conversion_count_;
   }
-  context_.observer->record_atomic_change(preparation.locks.size());
-  preparation.pending_conversion_count = preparation.converted_locks.size();
+  if (preparation.status != StatusCode::ok) {
+    preparation.pending_conversion_count -= std::exchange(unsent_count, 0);
+  }
+  const bool is_last = unsent_count == 0;
   if (preparation.pending_conversion_count == 0) {
-    publish_locks(handle);
+    begin_publication(handle);
   }
-  return {};
+  return is_last;
 }
 
-void TransactionPreparer::handle_finished_conversions() {
+void TransactionPreparer::run_slice() {
   for (const auto& [handle, status] : std::exchange(finished_conversions_, {})) {
     Preparation& preparation = preparations_.at(handle);
     preparation.status = status != StatusCode::ok ? status : preparation.status;
+    --sent_conversion_count_;
     if (--preparation.pending_conversion_count == 0) {
-      publish_locks(handle);
+      begin_publication(handle);
     }
+  }
+  if (!settling_transactions_.empty() && settle_persistence(settling_transactions_.front())) {
+    settling_transactions_.pop_front();
+  }
+  if (!publishing_transactions_.empty()) {
+    if (publish_locks(publishing_transactions_.front())) {
+      publishing_transactions_.pop_front();
+    }
+  } else if (can_continue_conversions() && convert_locks(converting_transactions_.front())) {
+    converting_transactions_.pop_front();
   }
 }
 
-void TransactionPreparer::publish_locks(TransactionHandle handle) {
-  const Preparation& preparation = preparations_.at(handle);
-  if (preparation.status != StatusCode::ok) {
-    return finish_preparation(handle, preparation.status);
-  }
+void TransactionPreparer::begin_publication(TransactionHandle handle) {
+  Preparation& preparation = preparations_.at(handle);
   const PoolIndex transaction = transactions_.find_transaction(handle);
+  if (preparation.status != StatusCode::ok || transaction == 0) {
+    return finish_preparation(
+        handle, preparation.status != StatusCode::ok ? preparation.status : StatusCode::cancelled);
+  }
+  preparation.group = publisher_.create_prepared_group(transaction);
+  preparation.request_number = publisher_.get_keeper_link().begin_request();
+  if (!publish_locks(handle)) {
+    publishing_transactions_.push_back(handle);
+  }
+}
+
+// After a failure, the locks of the earlier slices are as after a prepare that the keeper refuses.
+bool TransactionPreparer::publish_locks(TransactionHandle handle) {
+  Preparation& preparation = preparations_.at(handle);
+  KeeperLink& link = publisher_.get_keeper_link();
   std::vector<PoolIndex> locks;
-  for (const LockId id : preparation.locks) {
-    const PoolIndex lock = table_.find_lock(id);
-    if (lock == 0 || transaction == 0 || table_[lock].transaction != transaction ||
-        !table_[lock].is_persistent || table_[lock].held_mode == Mode::NL) {
-      return finish_preparation(handle, StatusCode::cancelled);
+  for (;
+       locks.size() < context_.slice_size && preparation.published_count < preparation.locks.size();
+       ++preparation.published_count) {
+    const PoolIndex lock =
+        find_prepared_lock(handle, preparation.locks[preparation.published_count]);
+    if (lock == 0 || !table_[lock].is_persistent) {
+      link.discard_request(preparation.request_number);
+      finish_preparation(handle, StatusCode::cancelled);
+      return true;
     }
     locks.push_back(lock);
   }
-  publisher_.publish_prepare(transaction, locks, [this, handle](const KeeperReply& reply) {
-    finish_preparation(handle, get_status_code(reply.outcome), get_retry_cause(reply.outcome));
-  });
+  const bool is_last = preparation.published_count == preparation.locks.size();
+  publisher_.publish_prepared_locks(preparation.request_number, preparation.group, locks, !is_last);
+  if (is_last) {
+    link.finish_request(preparation.request_number, [this, handle](const KeeperReply& reply) {
+      finish_preparation(handle, get_status_code(reply.outcome), get_retry_cause(reply.outcome));
+    });
+  }
+  return is_last;
 }
 
 void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCode status,
                                              RetryCause cause) {
-  const Preparation preparation = std::move(preparations_.extract(handle).mapped());
-  Acknowledgements& acknowledgements = requester_.get_acknowledgements();
+  Preparation& preparation = preparations_.at(handle);
+  preparation.status = status;
+  preparation.retry_cause = cause;
   if (const PoolIndex transaction = transactions_.find_transaction(handle)) {
     TransactionRecord& record = transactions_[transaction];
     const std::uint64_t group_number = std::exchange(record.pending_group_number, 0);
@@ -141,19 +214,37 @@ void TransactionPreparer::finish_preparation(TransactionHandle handle, StatusCod
       record.global_id.clear();
     }
   }
-  for (const LockId id : preparation.converted_locks) {
-    publisher_.set_provisional(id, false);
+  if (!settle_persistence(handle)) {
+    settling_transactions_.push_back(handle);
   }
-  if (status != StatusCode::ok) {
-    for (const LockId id : preparation.converted_locks) {
-      static_cast<void>(requester_.remove_persistence(id));  // The lock may have ended.
+}
+
+bool TransactionPreparer::settle_persistence(TransactionHandle handle) {
+  const bool has_failed = preparations_.at(handle).status != StatusCode::ok;
+  std::vector<LockId>& locks = preparations_.at(handle).converted_locks;
+  publisher_.publish_atomically([&] {
+    for (std::uint32_t count = 0; count < context_.slice_size && !locks.empty(); locks.pop_back()) {
+      publisher_.set_provisional(locks.back(), false);
+      if (has_failed) {
+        static_cast<void>(requester_.remove_persistence(locks.back()));  // It may have ended.
+        ++count;
+      }
     }
-    acknowledgements.fail_record(preparation.acknowledgement, status, cause);
+  });
+  if (!locks.empty()) {
+    return false;
+  }
+  const Preparation preparation = std::move(preparations_.extract(handle).mapped());
+  Acknowledgements& acknowledgements = requester_.get_acknowledgements();
+  if (has_failed) {
+    acknowledgements.fail_record(preparation.acknowledgement, preparation.status,
+                                 preparation.retry_cause);
   }
   acknowledgements.finish_part(preparation.acknowledgement);
   for (const std::shared_ptr<Flush>& flush : preparation.flushes) {
     finish_flush_part(*flush);
   }
+  return true;
 }
 
 void TransactionPreparer::handle_message(MemberId sender, const PrepareFlushRequest& request) {

@@ -1,6 +1,7 @@
 // Makes the held locks of a transaction persistent together.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -10,7 +11,8 @@ namespace interlock {
 
 // The masters learn first, through a conversion of each lock to its own mode. So whenever the log
 // has the prepared transaction, a failure of this node leaves all its locks retained. One record
-// of the log then prepares them all. Engine documents the operations.
+// of the log then prepares them all. A large transaction takes both steps in slices. Engine
+// documents the operations.
 class TransactionPreparer {
  public:
   TransactionPreparer(NodeContext& context, Requester& requester)
@@ -22,8 +24,11 @@ class TransactionPreparer {
 
   void handle_message(MemberId sender, const PrepareFlushRequest& request);
 
-  bool has_finished_conversions() const { return !finished_conversions_.empty(); }
-  void handle_finished_conversions();
+  bool has_background_work() const {
+    return !finished_conversions_.empty() || can_continue_conversions() ||
+           !publishing_transactions_.empty() || !settling_transactions_.empty();
+  }
+  void run_slice();
 
  private:
   struct Flush {
@@ -35,9 +40,14 @@ class TransactionPreparer {
   struct Preparation {
     std::string global_id;
     std::vector<LockId> locks;
-    std::vector<LockId> converted_locks;  // They were not persistent.
-    std::size_t pending_conversion_count = 0;
+    std::vector<LockId> converted_locks;       // They were not persistent.
+    std::size_t unsent_conversion_count = 0;   // At the back of converted_locks.
+    std::size_t pending_conversion_count = 0;  // Includes the unsent ones.
+    std::size_t published_count = 0;           // At the front of `locks`.
+    std::uint64_t request_number = 0;
+    GroupDescription group;
     StatusCode status = StatusCode::ok;
+    RetryCause retry_cause = RetryCause::none;
     PoolIndex acknowledgement = 0;
     std::vector<std::shared_ptr<Flush>> flushes;
   };
@@ -45,7 +55,17 @@ class TransactionPreparer {
   Result<PoolIndex> find_unprepared_transaction(TransactionHandle handle,
                                                 std::string_view global_id) const;
   Result<std::vector<LockId>> list_held_locks(PoolIndex transaction);
-  void publish_locks(TransactionHandle handle);
+  bool can_continue_conversions() const {
+    return !converting_transactions_.empty() && sent_conversion_count_ <= context_.slice_size;
+  }
+  // Returns 0 unless the lock is still part of the transaction, and above NL.
+  PoolIndex find_prepared_lock(TransactionHandle handle, LockId id) const;
+  // Each of these three runs one slice, and returns whether it was the last.
+  bool convert_locks(TransactionHandle handle);
+  bool publish_locks(TransactionHandle handle);
+  // Ends the provisional state of the converted locks, and then reports the outcome.
+  bool settle_persistence(TransactionHandle handle);
+  void begin_publication(TransactionHandle handle);
   void finish_flush_part(Flush& flush);
   void finish_preparation(TransactionHandle handle, StatusCode status,
                           RetryCause cause = RetryCause::none);
@@ -58,6 +78,10 @@ class TransactionPreparer {
   std::vector<FinishedConversion>& finished_conversions_ =
       requester_.get_completer().get_finished_conversions();
   std::map<TransactionHandle, Preparation> preparations_;
+  std::deque<TransactionHandle> converting_transactions_;
+  std::deque<TransactionHandle> publishing_transactions_;
+  std::deque<TransactionHandle> settling_transactions_;
+  std::size_t sent_conversion_count_ = 0;  // Of those that have not finished.
 };
 
 }  // namespace interlock

@@ -183,6 +183,9 @@ void SimulatedCluster::receive_messages(MemberId sender, MemberId receiver,
 Engine& SimulatedCluster::prepare_engine(NodeId node) {
   INTERLOCK_CHECK(is_running(node) && !is_paused(node), "node={}", node);
   nodes_[node].engine->set_time(read_clock(node));
+  for (ClusterObserver* observer : observers_) {
+    observer->handle_step_start(node);
+  }
   return *nodes_[node].engine;
 }
 
@@ -249,6 +252,9 @@ void SimulatedCluster::handle_disk_effect(const ControlRequest& request, TrueTim
 }
 
 void SimulatedCluster::collect_output(NodeId node) {
+  for (ClusterObserver* observer : observers_) {
+    observer->handle_step_end(node);
+  }
   report_progress(node);
   report_events(node);
   send_messages(node);

@@ -43,6 +43,9 @@ class ClusterObserver {
  public:
   virtual ~ClusterObserver() = default;
 
+  // These two enclose each call of an engine, without the handling of its output.
+  virtual void handle_step_start(NodeId /*node*/) {}
+  virtual void handle_step_end(NodeId /*node*/) {}
   virtual void handle_event(NodeId /*node*/, const EngineEvent& /*event*/) {}
   // Follows the events of each call of the engine, also if there were none.
   virtual void handle_end_of_events(NodeId /*node*/) {}

@@ -148,7 +148,7 @@ void SimulatedNetwork::deliver_messages(Link& link, std::size_t max_count,
   for (; max_count != 0 && !link.messages.is_empty(); --max_count) {
     const Message message = read_message(link);
     if (message.arrival_time > latest_arrival_time || message.sender != sender ||
-        message.receiver != receiver) {
+        message.receiver != receiver || batch.get_bytes().size() >= options_.max_batch_size) {
       break;
     }
     INTERLOCK_TRACE(scheduler_, "    {} > {} {}", format_member(sender), format_member(receiver),

@@ -20,6 +20,8 @@ struct NetworkOptions {
   std::uint32_t split_percent = 0;
   // Each directed link is then up to 100 times as fast, for the whole run.
   bool has_unequal_links = false;
+  // One delivery ends with the message that reaches this many bytes.
+  std::size_t max_batch_size = SIZE_MAX;
 };
 
 class NetworkEndpoints {

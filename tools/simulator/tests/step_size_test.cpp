@@ -1,6 +1,7 @@
 // The size of an engine's steps when many locks share one resource, measured by their output.
+#include <gtest/gtest.h>
+
 #include "simulator/cluster/simulated_cluster.hpp"
-#include "simulator/tests/known_issues.hpp"
 
 namespace interlock::simulator {
 namespace {
@@ -46,15 +47,6 @@ class StepSizeTest : public testing::TestWithParam<bool>, private ClusterObserve
     wait_until([&] { return grant_count_ == count; });
   }
 
-  void verify_step_size(std::string_view bug_id) const {
-    if (GetParam()) {
-      expect_bug_only_if_listed(bug_id, max_step_byte_count_ > kMaxStepByteCount,
-                                fmt::format("max_step_byte_count={}", max_step_byte_count_));
-    } else {
-      EXPECT_LE(max_step_byte_count_, kMaxStepByteCount);
-    }
-  }
-
   SimulatedCluster cluster_{{.node_count = 4, .engine = {.slice_size = 16}}};
   std::size_t max_step_byte_count_ = 0;
 
@@ -96,7 +88,7 @@ TEST_P(StepSizeTest, QueryVisitsHoldersInSlices) {
   };
   EXPECT_TRUE(cluster_.call_engine(0, start_query).is_ok());
   wait_until([&] { return status == StatusCode::ok; });
-  verify_step_size("API-63");
+  EXPECT_LE(max_step_byte_count_, kMaxStepByteCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(OnOneResource, StepSizeTest, testing::Bool());

@@ -15,6 +15,8 @@ namespace interlock {
 
 class QueueTestDriver final : private QueueListener {
  public:
+  explicit QueueTestDriver(std::uint32_t slice_size = UINT32_MAX) : budget_(slice_size) {}
+
   // Requests a new lock, or converts the one that `number` has.
   void request_mode(int number, Mode mode, bool no_wait = false) {
     const PoolIndex lock = get_or_create_lock(number);
@@ -108,9 +110,20 @@ class QueueTestDriver final : private QueueListener {
   }
   // Returns the first_waiter_sequence of each report since the last call, including the postponed.
   std::vector<std::uint64_t> take_position_reports() {
-    queues_.report_positions(UINT32_MAX, [this](PoolIndex) -> const QueueHeads& { return heads_; });
+    queues_.report_positions(UINT32_MAX, [this](PoolIndex) { return &heads_; });
     return std::exchange(position_reports_, {});
   }
+  // Begins an iteration, and runs one slice of the pending notices. Returns false if there are
+  // none.
+  bool continue_notices() {
+    budget_.begin_iteration();
+    if (!queues_.has_pending_notices()) {
+      return false;
+    }
+    queues_.continue_notices([this](PoolIndex) { return &heads_; });
+    return true;
+  }
+  const WorkBudget& get_budget() const { return budget_; }
   bool has_ranges() const { return queues_.has_ranges(heads_); }
   std::uint64_t get_visited_node_count() const { return queues_.get_visited_range_node_count(); }
   bool is_empty() const { return LockQueues::is_empty(heads_); }
@@ -164,7 +177,8 @@ class QueueTestDriver final : private QueueListener {
     ++conversion_deadlock_count_;
   }
 
-  LockQueues queues_{*this};
+  WorkBudget budget_;
+  LockQueues queues_{*this, budget_};
   QueueHeads heads_;
   std::map<int, PoolIndex> locks_;
   std::vector<std::pair<PoolIndex, Mode>> provisional_grants_;
