@@ -23,6 +23,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Returning memory after a burst](memory-return.md) | In force |
 | [Huge pages for large tables](huge-pages.md) | In force |
 | [Operations that grow with their input](slicing.md) | In force |
+| [One budget for large operations, and a sweep of their sizes](limits-sweep.md) | In force |
 
 ## Features on top of plain locks
 

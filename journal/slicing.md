@@ -39,12 +39,10 @@ That is 0.3 µs per waiter at both sizes.
 
 ## Still linear
 
-None of these was measured by itself.
+None of these was measured by itself. [The sweep](limits-sweep.md) has the measured ones.
 
 | Operation | Grows with | Why it stays |
 |---|---|---|
-| The first request for a mode notifies the holders | holders without a delegation | It sets a bit and appends an ID for each. |
-| A takeover sorts, grants and reports a queue | waiters of one resource | Only in a rebuild. |
 | A master looks for stalled requests | its queued requests | Only after 7.5 s of failure. |
 | `interlock abort` | the node's transactions | One comparison each, for an operator's command. |
 | A leave or a fence ends all requests | the node's locks | The node serves nobody afterwards. |

@@ -28,4 +28,4 @@ locks under one delegation, and the listing and reply of `TXN.ADOPT`.
 
 **Tests.** `tests/regression/api/query_replies_stall_socket.py` and `orphan_list_stalls_socket.py`.
 
-What remains is listed as API-63. `QueryVisitsHoldersInSlices` shows the master's pass, and no test shows the other two steps.
+What remains is listed as [API-63](api-63-query-steps.md).

@@ -11,7 +11,7 @@ the eviction.
 **Fix.** The engine reports the locks of an atomic change as work. A round ends after 8,192 units of work, and the next begins with the
 following client. An operation of that size also ends the merge of operations and input after a stall.
 
-**Cost.** Behind such an operation, a local request can reach its master after a later request of a peer. One prepare or end of 65,536 locks
-is still a step of about 0.1 s, so a series of them can get the node demoted.
+**Cost.** Behind such an operation, a local request can reach its master after a later request of a peer. [NODE-50](node-50-large-resource-steps.md) has since
+sliced these steps.
 
 **Test.** `tests/regression/node/concurrent_prepares_evict_node.py`, also with `--end`. It needs an idle host, and there is no smaller test.

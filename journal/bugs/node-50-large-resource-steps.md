@@ -1,15 +1,23 @@
-# NODE-50: a resource moves in single steps (open)
+# NODE-50: steps that grew with the locks of one name or one prepare
 
-**Cause.** Takeover and handover work in slices of resources, and one resource is atomic. These steps each visit all its locks:
+**Found by** a model-run tester, and measured by [the sweep](../limits-sweep.md).
 
-| Step | Node |
-|---|---|
-| `Restorer::restore_name` answers a demand | Each owner |
-| `Takeover::retain_records` | The new master |
-| `HandoverSender::begin_round`, then `describe_resource` and `erase_moved_resource` | The predecessor |
-| `HandoverReceiver::install_resources` | The destination |
+**Symptom.** With a million locks on one name, or a series of prepares of 50,000 locks, single steps got healthy nodes demoted.
 
-**Not built.** Slicing the first step alone leaves the demotions of the others. A sliced transfer needs a half-moved resource, which the handover's invariants exclude,
-on both masters and through a change of the epoch. It would also have to extend the round's timeout of 25 ms. A leave that kept such a resource would only turn its handover into a takeover.
+| Step | Cause | Fix |
+|---|---|---|
+| The first blocking notices | One request visited every holder. | A scan with a cursor, within the iteration's `WorkBudget`. A holder that is granted later has a higher scan number, and is skipped. |
+| The end of a takeover | It sorted the queue, and listed each request for its report. | A request goes to its position on arrival, through an index of every 16th. A cursor reports them. |
+| The same with ranges, and the release of a lock that many ranges await | Each request was woken and examined. | Lists of watchers move as a whole, and an examination counts in its slice. |
+| A witness's records of one name | They ended, or became locks, together. | They do so within the budget, and the others still restrict the resource. |
+| A prepare, its refusal, and its end | Each was one step on the owner, and one on the keeper. | Slices on both, behind a reserved request number. |
 
-**Tests.** `StepSizeTest` compares the output of the largest step for 8,192 ranges on one resource, which is expected to fail, and on as many resources.
+**Rejected.** A scan of the master's whole pool needs no cursor, but delays the notices of 10,000 holders by the time for all locks. Notices only for requests that are still queued would leave out
+a try-lock's, and a writer with a short timeout would never reach the last holders.
+
+**Cost.** Beyond 8,192 holders, notices can follow their request's refusal or end. An up-conversion that a program starts during its own prepare of over 1,024 locks can now cancel that prepare, where it was refused before.
+Range waiters are granted in slices of 128.
+
+**What remains** is in the sweep's entry.
+
+**Tests.** `StepWorkTest`, `SlicedPrepareTest`, `SlicedNoticeTest` and `RestoredQueueTest`.

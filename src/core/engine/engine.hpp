@@ -272,6 +272,8 @@ class Engine {
   RebuildProgress get_rebuild_progress() const;
   bool is_failing_over() const;  // See NodeContext.
   Statistics get_statistics() const;
+  // The units of the WorkBudget that the calls since set_time() have consumed.
+  std::uint64_t get_work_count() const;
   // Of any lockspace that has one.
   const std::optional<ThrashingPeriod>& get_thrashing_period() const;
   const std::deque<DeadlockReport>& get_recent_deadlocks() const;

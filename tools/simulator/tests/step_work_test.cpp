@@ -40,6 +40,22 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
     wait_for_events(expected_type, kLockCount);
     reset_maxima();
   }
+  void acquire_delegated_locks() {
+    for (std::int64_t index = 0; index < kLockCount; ++index) {
+      request_range(kOwner, Mode::PR, {});
+      wait_for_events(EventType::granted, 1);
+    }
+    EXPECT_LT(cluster_.get_engine(kMaster).get_statistics().mastered_lock_count, kMaxStepLockCount);
+    reset_maxima();
+  }
+  void query_all_locks() {
+    const auto locks = std::make_shared<EncodedList<LockDetails>>();
+    call_engine(0, [&](Engine& engine) {
+      return engine.query_locks({LockQueryType::resource, {table_name_}}, locks, {.queue = 1});
+    });
+    wait_for_events(EventType::released, 1);
+    EXPECT_EQ(decode_query_result(*locks).size(), kLockCount);
+  }
   TransactionHandle acquire_rows(std::string_view prefix) {
     const TransactionHandle transaction =
         cluster_.call_engine(kOwner, [](Engine& engine) { return engine.begin_transaction({}); })
@@ -77,11 +93,12 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
   }
   void reset_maxima() {
     cluster_.get_scheduler().run_for(100ms);
-    max_byte_count_ = max_changed_lock_count_ = 0;
+    max_work_count_ = max_byte_count_ = max_changed_lock_count_ = 0;
   }
   void verify_maxima() const {
     EXPECT_LE(max_byte_count_, kMaxStepByteCount);
     EXPECT_LE(max_changed_lock_count_, kMaxStepLockCount);
+    EXPECT_LE(max_work_count_, kMaxStepLockCount);
   }
   std::int64_t count_logged_locks(NodeId node) const {
     const LockStore* const store = cluster_.get_engine(node).find_lock_store();
@@ -95,6 +112,7 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
   const std::string table_name_ = find_name_in_shard_of(kMaster, cluster_.get_node_count());
   std::map<EventType, std::int64_t> event_counts_;
   std::vector<StatusCode> errors_;
+  std::uint64_t max_work_count_ = 0;
   std::size_t max_byte_count_ = 0;
   std::int64_t max_changed_lock_count_ = 0;
 
@@ -106,6 +124,7 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
   }
   void handle_step_start(NodeId node) override { initial_lock_count_ = count_locks(node); }
   void handle_step_end(NodeId node) override {
+    max_work_count_ = std::max(max_work_count_, cluster_.get_engine(node).get_work_count());
     max_changed_lock_count_ =
         std::max(max_changed_lock_count_, std::abs(count_locks(node) - initial_lock_count_));
   }
@@ -168,19 +187,18 @@ TEST_F(StepWorkTest, WitnessRetainsRecordsInSlices) {
 }
 
 TEST_F(StepWorkTest, OwnerDescribesDelegatedLocksInSlices) {
-  for (std::int64_t index = 0; index < kLockCount; ++index) {
-    request_range(kOwner, Mode::PR, {});
-    wait_for_events(EventType::granted, 1);
-  }
-  ASSERT_LT(cluster_.get_engine(kMaster).get_statistics().mastered_lock_count, kMaxStepLockCount);
-  reset_maxima();
-  const auto locks = std::make_shared<EncodedList<LockDetails>>();
-  call_engine(0, [&](Engine& engine) {
-    return engine.query_locks({LockQueryType::resource, {table_name_}}, locks, {.queue = 1});
-  });
-  wait_for_events(EventType::released, 1);
-  EXPECT_EQ(decode_query_result(*locks).size(), kLockCount);
+  acquire_delegated_locks();
+  query_all_locks();
   EXPECT_LE(max_byte_count_, 2 * kMaxStepByteCount);  // A message has 256 descriptions.
+}
+
+TEST_F(StepWorkTest, QueryAfterTakeoverVisitsEachLockOnce) {
+  acquire_delegated_locks();
+  cluster_.crash_node(kMaster, /*refuses_connections=*/true);
+  cluster_.get_scheduler().run_for(1s);
+  reset_maxima();
+  query_all_locks();
+  EXPECT_LT(max_work_count_, kLockCount);
 }
 
 TEST_F(StepWorkTest, TransactionIsPreparedAndEndedInSlices) {
