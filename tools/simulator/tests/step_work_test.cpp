@@ -12,6 +12,7 @@ namespace {
 class StepWorkTest : public testing::Test, private ClusterObserver {
  protected:
   static constexpr std::int64_t kLockCount = 4096;
+  static constexpr std::int64_t kDelegatedLockCount = 4 * kLockCount;
   static constexpr std::int64_t kMaxStepLockCount = kLockCount / 8;
   // A message needs at least 8 bytes for each lock.
   static constexpr std::size_t kMaxStepByteCount = 4 * kLockCount;
@@ -41,7 +42,7 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
     reset_maxima();
   }
   void acquire_delegated_locks() {
-    for (std::int64_t index = 0; index < kLockCount; ++index) {
+    for (std::int64_t index = 0; index < kDelegatedLockCount; ++index) {
       request_range(kOwner, Mode::PR, {});
       wait_for_events(EventType::granted, 1);
     }
@@ -54,7 +55,7 @@ class StepWorkTest : public testing::Test, private ClusterObserver {
       return engine.query_locks({LockQueryType::resource, {table_name_}}, locks, {.queue = 1});
     });
     wait_for_events(EventType::released, 1);
-    EXPECT_EQ(decode_query_result(*locks).size(), kLockCount);
+    EXPECT_EQ(decode_query_result(*locks).size(), kDelegatedLockCount);
   }
   TransactionHandle acquire_rows(std::string_view prefix) {
     const TransactionHandle transaction =
@@ -198,7 +199,7 @@ TEST_F(StepWorkTest, QueryAfterTakeoverVisitsEachLockOnce) {
   cluster_.get_scheduler().run_for(1s);
   reset_maxima();
   query_all_locks();
-  EXPECT_LT(max_work_count_, kLockCount);
+  EXPECT_LT(max_work_count_, kDelegatedLockCount / 2);
 }
 
 TEST_F(StepWorkTest, TransactionIsPreparedAndEndedInSlices) {
