@@ -123,22 +123,24 @@ TEST_P(LeaveTest, LockStaysUntilPublishedLeaseExpires) {
   EXPECT_OK(leaving.get());
 }
 
-// At version 8 the rounds of a handover do not overlap.
-class SlowLeaveTest : public LeaveTest {
+class BlockingLeaveTest : public LeaveTest {
  protected:
-  SlowLeaveTest() : LeaveTest([](ClusterConfig& config) { config.initial_protocol_version = 8; }) {}
+  using LeaveTest::LeaveTest;
+
+  // Node 2 leaves on slow links, while it blocks a request and masters locks of node 0.
+  void verify_unfinished_handover(const std::string& name_prefix, int batch_count);
 };
 
-// With the delay, the whole handover would take over 6 s, and never stall.
-TEST_P(SlowLeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
-  constexpr int kBatchCount = 120;
+void BlockingLeaveTest::verify_unfinished_handover(const std::string& name_prefix,
+                                                   int batch_count) {
   constexpr int kBatchSize = 500;
   open_cluster(0s);
   CompletionQueue queue = create_queue(0);
   Transaction transaction = begin_transaction(0);
-  for (int index = 0; index < kBatchCount * kBatchSize;) {
+  for (int index = 0; index < batch_count * kBatchSize;) {
     for (int count = 0; count < kBatchSize; ++count) {
-      EXPECT_OK(queue.request_lock(&transaction, std::to_string(index++), Mode::NL, {}, nullptr));
+      EXPECT_OK(queue.request_lock(&transaction, name_prefix + std::to_string(index++), Mode::NL,
+                                   {}, nullptr));
     }
     for (int count = 0; count < kBatchSize; ++count) {
       skip_to_event(queue, EventType::granted);
@@ -162,6 +164,23 @@ TEST_P(SlowLeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
   EXPECT_OK(transaction.end({.acknowledge = true}));  // The other leaves then hand nothing over.
 }
 
+// At version 8 the rounds of a handover do not overlap.
+class SlowLeaveTest : public BlockingLeaveTest {
+ protected:
+  SlowLeaveTest()
+      : BlockingLeaveTest([](ClusterConfig& config) { config.initial_protocol_version = 8; }) {}
+};
+
+// With the delay, the whole handover would take over 6 s, and never stall.
+TEST_P(SlowLeaveTest, EndsHandoverOnceOwnLockHasBlockedForOneSecond) {
+  verify_unfinished_handover("", 120);
+}
+
+// One destination gets at most 16 rounds of 64 names per 40 ms, so these need over 5 s.
+TEST_P(BlockingLeaveTest, EndsOverlappingRoundsOnceOwnLockHasBlockedForOneSecond) {
+  verify_unfinished_handover("@2/", 280);
+}
+
 // A thread may still copy a page from its block while the node stops.
 TEST_P(LeaveTest, StopWritesToNoPageBlock) {
   open_cluster(kTestTimeout);
@@ -174,6 +193,7 @@ TEST_P(LeaveTest, StopWritesToNoPageBlock) {
 
 INSTANTIATE_TEST_SUITE_P(Clients, LeaveTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clients, SlowLeaveTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Clients, BlockingLeaveTest, testing::Values(false));
 
 }  // namespace
 }  // namespace interlock

@@ -65,6 +65,26 @@ TEST_F(ResentRequestTest, LaterRequestsWaitForOneThatMayBeLost) {
   expect_grants_in_order();
 }
 
+// The first request returns to the node that has dropped it, which is no longer the name's route.
+TEST_F(ResentRequestTest, RequestOfDroppedReservationFollowsEarlierRequest) {
+  network_.hold_link(1, kFailingNode);
+  submit_request(1, name_);
+  client_.prefetch_lock(cluster_.get_member(1), name_, Mode::EX);
+  submit_request(1, name_);
+  network_.hold_link(2, 1);
+  injector_.drain_node(kFailingNode);
+  cluster_.wait_until([this] { return get_view().retiring_nodes != 0; });
+  cluster_.run_for(2ms);
+  step_link(1, kFailingNode, [this] {
+    return cluster_.get_engine(kFailingNode).get_rebuild_progress().phase != RebuildPhase::flushing;
+  });
+  ASSERT_EQ(network_.get_delivered_count(DroppedMessage::kType), 2);
+  network_.release_link(2, 1);
+  cluster_.run_for(5ms);
+  network_.release_link(1, kFailingNode);
+  expect_grants_in_order();
+}
+
 // The first request awaits the registrations at the promoted node. The second one arrives after the
 // resource, but also before the last registration.
 TEST_F(ResentRequestTest, LaterRequestFollowsOneThatAwaitsRegistrations) {
