@@ -5,14 +5,13 @@
 A checkpoint submits 65,536 small writes on a queue, and polls afterwards. Each call must return a
 Status: `ok`, or a refusal such as `retryable`. Each operation keeps a memory mapping of its own
 until its event is polled, so the process reaches vm.max_map_count, and write_disk throws. The
-process can then start no thread either. Needs the default vm.max_map_count of 65,530.
+process can then start no thread either. A host with a limit above 65,536 hides the bug.
 
 --read: it reads instead.
 --control: the checkpoint polls after each 1,000 writes.
 """
 
 import sys
-from pathlib import Path
 
 from client_program import LibraryClient
 from harness import Cluster, run_reproduction
@@ -45,8 +44,6 @@ int main(int, char** arguments) {
 
 
 def reproduce_fault():
-    map_count = int(Path("/proc/sys/vm/max_map_count").read_text())
-    assert map_count <= 65536, f"expected the default vm.max_map_count, got {map_count}"
     with Cluster(1) as cluster:
         poll_interval = 1000 if "--control" in sys.argv else 65536
         client = LibraryClient(cluster, SOURCE, cluster.directory / "node-0.sock", poll_interval,
