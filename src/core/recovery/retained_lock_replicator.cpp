@@ -34,6 +34,7 @@ void RetainedLockReplicator::begin_stage(Stage stage, MemberBarrier& barrier) {
   is_confirmed_ = false;
   record_set_index_ = record_cursor_ = 0;
   barrier_ = &barrier;
+  window_.forget_measurements();
   entry_cursor_ = lock_cursor_ = resource_cursor_ = 0;
   last_handle_ = 0;
   frozen_shards_.clear();
@@ -45,9 +46,13 @@ void RetainedLockReplicator::begin_stage(Stage stage, MemberBarrier& barrier) {
 }
 
 void RetainedLockReplicator::run_slice() {
-  if (!has_background_work()) {
-    return;
+  if (has_background_work()) {
+    send_slice();
+    window_.try_start_barrier(*barrier_);
   }
+}
+
+void RetainedLockReplicator::send_slice() {
   if (stage_ == Stage::bounds && record_set_index_ < takeover_.get_record_sets().size()) {
     send_inherited_records();
     return;
@@ -72,8 +77,14 @@ void RetainedLockReplicator::run_slice() {
   }
 }
 
+void RetainedLockReplicator::count_record(const HashedName& name, RangeView range) {
+  constexpr std::size_t kFixedRecordSize = 24;  // Approximately, in a DepartedRecordMessage.
+  window_.record_sent(kFixedRecordSize + name.bytes.size() + range.get_bytes().size());
+}
+
 void RetainedLockReplicator::send_record(MemberId owner, const HashedName& name,
                                          WitnessRecord record, RangeView range) {
+  count_record(name, range);
   master_.get_witness_link().send_departed_record(owner, ++last_handle_, name, record, range,
                                                   stage_ == Stage::bounds);
 }
@@ -98,6 +109,8 @@ bool RetainedLockReplicator::send_lock(PoolIndex lock) {
                 master_.get_witness_link().make_witness_record(lock),
                 master_.get_queues().get_range(lock));
   } else if (is_departed) {
+    count_record(master_.get_resources().get_name(record.resource),
+                 master_.get_queues().get_range(lock));
     master_.get_witness_link().report_retained_lock(lock);
   }
   return is_departed;

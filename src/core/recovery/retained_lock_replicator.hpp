@@ -1,7 +1,7 @@
 // Makes the retained locks at this master known to its witnesses.
 #pragma once
 
-#include "protocol/member_barrier.hpp"
+#include "protocol/barrier_window.hpp"
 #include "recovery/takeover.hpp"
 
 namespace interlock {
@@ -32,13 +32,16 @@ class RetainedLockReplicator {
   // Call it as soon as the second condition ends.
   void cancel_bounds();
   bool are_bounds_confirmed() const { return stage_ == Stage::bounds && is_confirmed_; }
-  bool has_background_work() const { return resource_cursor_.has_value(); }
+  bool is_replicating() const { return resource_cursor_.has_value(); }
+  bool has_background_work() const { return is_replicating() && !window_.is_full(); }
   void run_slice();
 
  private:
   enum class Stage : std::uint8_t { none, bounds, retained_locks };
 
   void begin_stage(Stage stage, MemberBarrier& barrier);
+  void send_slice();
+  void count_record(const HashedName& name, RangeView range);
   void send_record(MemberId owner, const HashedName& name, WitnessRecord record,
                    RangeView range = {});
   void send_inherited_records();
@@ -57,6 +60,7 @@ class RetainedLockReplicator {
   const ReportTable& reports_;
   const Takeover& takeover_;
   MemberBarrier* barrier_ = nullptr;
+  BarrierWindow window_{context_};
   Stage stage_ = Stage::none;
   bool is_confirmed_ = false;
   std::size_t record_set_index_ = 0;

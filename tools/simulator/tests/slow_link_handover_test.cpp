@@ -19,13 +19,13 @@ class SlowLinkHandoverTest : public TakeoverTest,
   SlowLinkHandoverTest() : TakeoverTest(make_slow_options()) { cluster_.run_for(10ms); }
 
   // Gives `owner` locks on names of kMaxNameSize bytes that `master` masters.
-  void add_long_names(NodeId owner, NodeId master, int count) {
+  void add_long_names(NodeId owner, NodeId master, int count, Mode mode = Mode::PR) {
     ShardMap map;
     map.assign_shards(injector_.get_all_nodes());
     while (count != 0) {
       const std::string name = fmt::format("{:x<{}}", name_count_++, kMaxNameSize);
       if (map.get_directory_node(HashedName(name)) == master) {
-        request_unchecked_lock(owner, name, Mode::PR);
+        request_unchecked_lock(owner, name, mode);
         --count;
       }
     }
@@ -64,6 +64,19 @@ TEST_P(SlowLinkHandoverTest, WitnessRecordsDoNotFillNarrowLink) {
 
   EXPECT_LT(network_.get_max_queueing_delay(), 40ms);
   EXPECT_GT(network_.get_delivered_count(WitnessRecordMessage::kType), record_count + 3000);
+}
+
+// NODE-190.
+TEST_P(SlowLinkHandoverTest, RetainedLocksDoNotFillNarrowLink) {
+  add_long_names(kFailingNode, 1, 12000, Mode::EX);
+  network_.set_bandwidth(kNarrowBandwidth);
+
+  const MemberId member = crash_node();
+  cluster_.run_for(3s);
+
+  EXPECT_LT(network_.get_max_queueing_delay(), 60ms);
+  EXPECT_EQ(network_.get_delivered_count(DepartedRecordMessage::kType), 12000);
+  recover_member(member);
 }
 
 // The rounds and the witness records share their links.
