@@ -24,6 +24,26 @@ Result<bool> query_prepared_state(Transaction& transaction) {
   return state.may_be_prepared() ? state.query_prepared_state() : Result(false);
 }
 
+namespace {
+
+// The first lock is requested alone, as TXN.ADOPT does. So of two sessions, one gets all locks and
+// the other none. Each call has its own limit of 8.5 s, and waits for no holder, so
+// default_lock_timeout_ms does not apply.
+Status adopt_locks(Transaction& transaction, std::span<const LockSpecification> specifications,
+                   std::span<LockId> locks) {
+  constexpr std::size_t kMaxLockCountPerCall = 4096;
+  for (std::size_t index = 0; index < locks.size();) {
+    const std::size_t count = index == 0 ? 1 : std::min(kMaxLockCountPerCall, locks.size() - index);
+    INTERLOCK_RETURN_IF_ERROR(describe_takeover_outcome(
+        transaction.acquire_all(specifications.subspan(index, count), locks.subspan(index, count),
+                                {.timeout = std::chrono::days(1), .adopt_orphan = true})));
+    index += count;
+  }
+  return {};
+}
+
+}  // namespace
+
 Status bind_global_id(Transaction& transaction, std::string_view global_id) {
   return detail::HandleAccess::get_state(transaction).bind_global_id(global_id);
 }
@@ -69,8 +89,7 @@ Result<AdoptedTransaction> Node::adopt_prepared_transaction(std::string_view glo
     specifications.push_back({orphan.name, orphan.held_mode.value_or(Mode::NL), &orphan.range});
   }
   std::vector<LockId> locks(specifications.size());
-  INTERLOCK_RETURN_IF_ERROR(describe_takeover_outcome(
-      transaction->acquire_all(specifications, locks, {.adopt_orphan = true})));
+  INTERLOCK_RETURN_IF_ERROR(adopt_locks(*transaction, specifications, locks));
   const auto held_locks = list_prepared_locks(global_id);
   INTERLOCK_RETURN_IF_ERROR(held_locks.get_status());
   INTERLOCK_RETURN_IF_ERROR(check_adopted_whole(*orphans, *held_locks));
