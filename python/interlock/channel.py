@@ -1,5 +1,6 @@
 """The socket of one connection."""
 
+import _socket
 import contextlib
 import os
 import socket
@@ -98,8 +99,12 @@ def _disconnect_inherited_sockets() -> None:
     try:
         for descriptor in [inherited.fileno() for inherited in _sockets]:
             if descriptor >= 0:
-                with socket.socket(socket.AF_UNIX) as placeholder:
-                    os.dup2(placeholder.fileno(), descriptor, inheritable=False)
+                # The process may have no other free descriptor. eventlet patches neither call.
+                os.closerange(descriptor, descriptor + 1)
+                placeholder = _socket.socket(socket.AF_UNIX).detach()
+                if placeholder != descriptor:
+                    os.dup2(placeholder, descriptor, inheritable=False)
+                    os.close(placeholder)
     finally:
         _sockets_mutex.release()
 

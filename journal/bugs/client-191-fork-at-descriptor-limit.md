@@ -1,0 +1,9 @@
+# CLIENT-191: the child of a Python process without a free descriptor kept its parent's locks
+
+**Found by** a model-run tester of the clients. 0.5.0 has it.
+
+**Cause.** The fork handler opened a placeholder before it replaced the inherited socket, and Python ignores a handler's `EMFILE`.
+
+**Fix.** It closes the inherited descriptor first. The child has one thread, so nothing else can take that number.
+
+**Test.** `tests/regression/clients/forked_child_at_descriptor_limit_keeps_locks.py`.
