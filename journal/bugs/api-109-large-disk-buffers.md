@@ -6,9 +6,9 @@
 
 **Cause.** The engine unmapped each buffer at its completion, and the operations completed together.
 
-**Fix.** A buffer above 1 MiB goes to the `DeferredUnmapper`. The kernel still frees a dead process's buffer as a whole,
+**Fix.** The job thread unmaps a buffer above 1 MiB, in slices. The first fix did that on the engine's thread, but the kernel frees a dead process's buffer as a whole,
 with its last slice.
 
-**Test.** `tests/regression/api/large_disk_buffers_stall_node.py`.
+**Tests.** `tests/regression/api/large_disk_buffers_stall_node.py` and `DiskOperationsTest`.
 
-**Cost.** None.
+**Cost.** The analysis of a large deadlock can wait for such a job.

@@ -7,5 +7,6 @@ interlock_add_component(dispatch
           write_scanner.cpp
   LIBRARIES interlock_engine interlock_session interlock_transport)
 
-interlock_add_test(port_table SOURCES port_table_test.cpp LIBRARIES interlock_dispatch)
+interlock_add_test(port_table SOURCES disk_operations_test.cpp port_table_test.cpp
+                   LIBRARIES interlock_dispatch)
 interlock_add_test(round_sizer SOURCES round_sizer_test.cpp LIBRARIES interlock_dispatch)

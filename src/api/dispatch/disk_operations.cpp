@@ -26,6 +26,18 @@ std::span<std::byte> map_block(ClientState& client, std::uint64_t index, std::ui
   return {&client.channel->map_block<std::byte>(index), size};
 }
 
+// If the client has died, the last munmap() frees every page of the file. Each call also keeps the
+// other threads from mapping memory, so it takes only one slice.
+Job make_unmapping_job(posix::MemoryMapping mapping) {
+  return Job([mapping = std::move(mapping)]() mutable {
+    for (std::span bytes = mapping.release_bytes(); !bytes.empty();) {
+      const std::size_t size = std::min(bytes.size(), DeferredUnmapper::kSliceSize);
+      ::munmap(bytes.data(), size);
+      bytes = bytes.subspan(size);
+    }
+  });
+}
+
 }  // namespace
 
 Status DiskOperations::submit_operation(ClientState& client, const Operation& operation,
@@ -55,8 +67,7 @@ Status DiskOperations::submit_operation(ClientState& client, const Operation& op
   const auto position = buffers_.insert(buffers_.end(), std::move(mapping));
   const auto finish_operation = [this, &client, position] {
     if (position->get_bytes().size() > DeferredUnmapper::kSliceSize) {
-      const std::span bytes = position->release_bytes();
-      free_block(bytes.data(), bytes.size(), /*is_mapped=*/true);
+      job_executor_(make_unmapping_job(std::move(*position)));
     }
     buffers_.erase(position);
     --client.disk_operation_count;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 
+#include "base/job_executor.hpp"
 #include "dispatch/client_state.hpp"
 
 namespace interlock::detail {
@@ -30,6 +31,9 @@ class DiskOperations {
  public:
   explicit DiskOperations(DataDevice& device) : device_(device) {}
 
+  // Its jobs unmap the large buffers.
+  void set_job_executor(JobExecutor executor) { job_executor_ = std::move(executor); }
+
   // As DataDevice::submit_operation(), but fails with `permission` unless that is `ok`. Throws
   // SessionError.
   Status submit_operation(ClientState& client, const Operation& operation, Status permission,
@@ -47,6 +51,7 @@ class DiskOperations {
   static constexpr std::size_t kMaxAttachedOperationCount = 16384;
 
   DataDevice& device_;
+  JobExecutor job_executor_ = run_job_inline;
   std::list<posix::MemoryMapping> buffers_;  // One for each outstanding operation.
   bool is_suspended_ = false;
   bool is_fenced_ = false;

@@ -30,6 +30,7 @@ EngineLoop::EngineLoop(NodeResources resources, NodePage& page,
       driver_(resources, engine_, poller_, send_queue_, tasks_),
       dispatcher_(engine_, page, driver_, poller_),
       leave_(dispatcher_, resources.config.sessions.leave_grace_period) {
+  context_.disk.set_job_executor(job_executor_);
   page.default_lock_timeout = resources.config.sessions.default_lock_timeout;
   page.max_silence = resources.config.timing.suspicion_timeout + kSilenceMargin;
   page.heartbeat_time = posix::read_boot_clock();
