@@ -230,6 +230,31 @@ void run_orphans(TimedCluster& cluster, std::size_t size, Fault fault) {
   inject_fault(cluster, fault);
 }
 
+void run_page_reads(TimedCluster& cluster, std::size_t size, Fault fault) {
+  LockSet writers{.node = kOtherOwner, .has_distinct_names = true};
+  writers.acquire_locks(cluster, size);
+  const std::vector<std::byte> bytes(4096);
+  const auto finished_count = std::make_shared<std::size_t>();  // A callback can outlast an error.
+  cluster.run_operations(kOtherOwner, size, [&](Engine& engine, std::size_t index) {
+    if (require_value(
+            engine.attach_page(writers.locks[index], {bytes, 1}, {}, [=] { ++*finished_count; }))) {
+      ++*finished_count;
+    }
+  });
+  cluster.wait_until([&] { return *finished_count == size; });
+  writers.end_transactions(cluster);
+  LockSet readers{.mode = Mode::PR, .has_distinct_names = true};
+  readers.acquire_locks(cluster, size);
+  cluster.begin_stage("reads");
+  cluster.run_operations(kOwner, size, [&](Engine& engine, std::size_t index) {
+    const auto count_read = [=](const PageResult& /*result*/) { ++*finished_count; };
+    *finished_count += engine.read_page(readers.locks[index], kNever, count_read).is_ok() ? 0 : 1;
+  });
+  inject_fault(cluster, fault);
+  cluster.wait_until([&] { return *finished_count == 2 * size; });
+  end_locks(cluster, {&readers});
+}
+
 constexpr std::array kShapes{
     Shape{"holders", 1'000'000, run_holders},
     Shape{"delegated-holders", 1'000'000, run_delegated_holders},
@@ -241,6 +266,7 @@ constexpr std::array kShapes{
     Shape{"transaction", 1'000'000, run_transaction<false>},
     Shape{"sequence", 1'000'000, run_transaction<true>},
     Shape{"pending-requests", 1'000'000, run_pending_requests},
+    Shape{"page-reads", 30'000, run_page_reads},
     Shape{"prepares", 1'000'000, run_prepares},
     Shape{"orphans", 1'000'000, run_orphans},
 };
