@@ -89,3 +89,16 @@ def test_busy_application_survives_a_filter_on_resource_calls(model):
             capture_output=True, text=True, timeout=120)
     assert result.returncode == 0, result.stderr
     assert json.loads(result.stdout)["committed_count"] > 400
+
+
+@pytest.mark.skipif(subprocess.run(["chrt", "2", "true"], capture_output=True).returncode != 0,
+                    reason="needs CAP_SYS_NICE or an RLIMIT_RTPRIO of 2")
+def test_disk_service_renews_leases_ahead_of_boosted_nodes():
+    with start_two_nodes([]) as (cluster, _):
+        priorities = []
+        for thread_id in os.listdir(f"/proc/{cluster.disk.pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                priorities.append(os.sched_getparam(int(thread_id)).sched_priority)
+        # More than the two connections' own threads, so their workers have it too.
+        assert priorities.count(2) > 2
+        assert os.sched_getparam(cluster.disk.pid).sched_priority == 0

@@ -23,7 +23,7 @@ add_library(interlock_plugin_objects OBJECT
   nbdkit_plugin.cpp service_log.cpp service_metrics.cpp tls_overrides.cpp ${service_sources}
   ../../core/base/check.cpp ../../core/base/text.cpp ../../core/persistent/log_format.cpp
   ../config/key_file.cpp ../metrics/metrics_server.cpp ../posix/file_allocation.cpp
-  ../posix/files.cpp)
+  ../posix/files.cpp ../posix/scheduling.cpp)
 target_include_directories(interlock_plugin_objects PUBLIC .. ../../core
                                                            ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(interlock_plugin_objects PUBLIC Boost::headers fmt::fmt PkgConfig::nbdkit

@@ -18,6 +18,7 @@
 #include "disk/write_counter.hpp"
 #include "metrics/metrics_server.hpp"
 #include "posix/files.hpp"
+#include "posix/scheduling.hpp"
 
 namespace interlock::disk {
 namespace {
@@ -183,6 +184,12 @@ void* open_connection(int /*is_read_only*/) {
                                                               : std::shared_ptr<ImageSnapshot>();
   if (!snapshot.is_ok()) {
     return new Connection{{}, snapshot.get_status().get_message()};
+  }
+  // Boosted nodes on this host would otherwise starve the renewal of their own leases. nbdkit
+  // starts the connection's workers from this thread. Data and log connections could saturate a
+  // CPU.
+  if (name->kind == ExportKind::control && !is_observer(name->member)) {
+    posix::raise_realtime_priority();
   }
   log_connection(*name, "opened");
   return new Connection{name, format_identity(service->get_identity(*name)), *snapshot};

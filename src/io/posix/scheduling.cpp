@@ -88,6 +88,15 @@ bool set_realtime_policy(pid_t thread_id, bool is_enabled) {
                         {.nice = ::getpriority(PRIO_PROCESS, thread_id), .runtime = kTimeSlice});
 }
 
+void raise_realtime_priority() {
+  for (const std::uint32_t priority : {2, 1}) {
+    if (!has_default_policy(::gettid()) ||
+        set_attributes(::gettid(), {.policy = SCHED_RR, .flags = 0, .priority = priority})) {
+      return;
+    }
+  }
+}
+
 bool may_use_realtime_policy() {
   bool is_permitted = false;
   std::thread([&] { is_permitted = set_realtime_policy(::gettid(), true); }).join();

@@ -25,7 +25,10 @@ bool has_default_policy(pid_t thread_id);
 // Moves a thread of this process to SCHED_RR with the lowest priority, or back to SCHED_OTHER.
 // Returns false without CAP_SYS_NICE or an RLIMIT_RTPRIO of at least 1.
 bool set_realtime_policy(pid_t thread_id, bool is_enabled);
-// Tries that on a temporary thread. Throws std::system_error.
+// Moves the calling thread, and those that it starts later, to SCHED_RR ahead of the threads above.
+// With an RLIMIT_RTPRIO of 1 they have the same priority, and without any nothing changes.
+void raise_realtime_priority();
+// Tries set_realtime_policy() on a temporary thread. Throws std::system_error.
 bool may_use_realtime_policy();
 
 }  // namespace interlock::posix
