@@ -8,7 +8,8 @@
 
 **Fix.** It now stays, however old it is. Version 0.3.0 stored a hash in that field, so a value above the run ID is dropped.
 
-**Test.** `tests/regression/disk/failed_starts_erase_relocation.py`.
+**Test.** `tests/regression/disk/failed_starts_erase_relocation.py`. It passes on 0.4.0, which has this fix. With the bug planted again in `append_run`, it fails and its control passes.
+Since a starting node now awaits every node anyway, it then fails on the missing "copied or moved" in the node's log, and no longer on two grants.
 
 **Cost.** One image of 0.3.0 in ten has a lower hash, and counts as moved long ago. A node without a state file then also waits for unused local nodes.
 
