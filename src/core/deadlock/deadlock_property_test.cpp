@@ -7,6 +7,7 @@
 #include <map>
 
 #include "deadlock/bulk_selector.hpp"
+#include "deadlock/survivor_table.hpp"
 #include "deadlock/testing/fake_cluster.hpp"
 #include "deadlock/victim_selector.hpp"
 
@@ -471,6 +472,7 @@ TEST(DeadlockPropertyTest, EachChordlessCycleHasOneVictimIfAnySetOfVictimsPermit
 class CheckedCluster : public FakeCluster {
  public:
   CheckedCluster() : FakeCluster(kAllNodes, generate_integer(0, 1) * generate_integer(0, 4)) {
+    set_protocol_version(spares_survivors_ ? kMaxProtocolVersion : kMinProtocolVersion);
     victim_observer = [this](std::size_t index) {
       if (!list_requests_on_cycles(get_scenario()).contains(index)) {
         false_victims_.insert(index);
@@ -482,12 +484,14 @@ class CheckedCluster : public FakeCluster {
     run_for(4s);
     RC_ASSERT(false_victims_.empty());
     RC_ASSERT(list_requests_on_cycles(get_scenario()).empty());
+    run_for(spares_survivors_ ? 2 * kSurvivorLifetime : Duration::zero());
     for (NodeId node = 0; node < kScenarioNodeCount; ++node) {
       RC_ASSERT(get_detector(node).get_next_deadline() == kNever);
     }
   }
 
  private:
+  const bool spares_survivors_ = generate_integer(0, 1) != 0;
   IndexSet false_victims_;
 };
 

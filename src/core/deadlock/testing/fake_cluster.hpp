@@ -34,6 +34,12 @@ class FakeCluster {
   // Every lock ever added. A released lock has no modes.
   const Scenario& get_scenario() const { return scenario_; }
 
+  // The default is kMinProtocolVersion.
+  void set_protocol_version(std::uint32_t version) {
+    for (Node& node : nodes_) {
+      node.outbox.set_protocol_version(version);
+    }
+  }
   // Adds `delay` to each message that the node sends to or receives from another.
   void set_node_delay(NodeId node, Duration delay) { nodes_[node].delay = delay; }
   void set_time_per_sent_byte(NodeId node, Duration time) { nodes_[node].time_per_byte = time; }
