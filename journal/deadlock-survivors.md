@@ -44,7 +44,8 @@ So these are permanent limits. The proofs do not cover cycles that only a late n
 
 - A costlier transaction can lose to a survivor. If DDL closes many cycles, and the first that a round sees has a cheaper session, each other session on those cycles loses too.
 - A reported wait has 9 more bytes, and a wait report and a cancel report 8. A pending request has 8 more.
-- The resolver keeps 32 bytes for each survivor, for 10 to 20 s, and longer while a member is silent. It inserts the survivors of one part and one node in one step.
+- The resolver keeps 32 bytes for each survivor, for 10 to 20 s, and longer while a member is silent.
+  Inserting 400,000 in one step took about 55 ms at -O1. So a part with over 8,192 inserts them in slices, and its cancels count as unacknowledged until every node has answered.
 - A component of up to 64 requests that is not a simple ring is searched for its chordless cycles, in at most 256 steps for each request.
 
 ## The check

@@ -5,7 +5,7 @@
 namespace interlock::deadlock {
 namespace {
 
-constexpr std::uint64_t kSurvivorStepCount = 2;  // Of one search in the SurvivorTable.
+constexpr std::uint64_t kSurvivorStepCount = 2;  // Of one access to the SurvivorTable.
 
 }  // namespace
 
@@ -116,6 +116,9 @@ Task RoundPart::cancel_victims() {
   cancel_start_time_ = round_.progress_time;
   co_await send_chunks(analysis_->get_victims(), &RoundPart::send_cancel_command);
   co_await wait_for_reports();
+  if (has_many_survivors()) {
+    co_await record_many_survivors();
+  }
   co_await context_.victims.finish_cancels(runner_, analysis_, context_.latest_round_number);
 }
 
@@ -146,22 +149,39 @@ void RoundPart::receive_report(MonotonicTime now, NodeId sender, const CancelRep
     }
   }
   if (++cancel_report_counts_[sender] * kMaxChunkSize >= analysis_->get_victims()[sender].size()) {
-    analysis_->get_plan().acknowledge_cancels(get_node_bit(sender));
-    record_survivors(now, sender);
+    if (!has_many_survivors()) {
+      for (const Survivor survivor : analysis_->get_survivors()) {
+        record_survivor(now, survivor, get_node_bit(sender));
+      }
+      analysis_->get_plan().acknowledge_cancels(get_node_bit(sender));
+    }
     record_deadlocks(now, sender);
   }
 }
 
-void RoundPart::record_survivors(MonotonicTime now, NodeId victim_node) {
-  if (cancel_times_[victim_node] == WallTime()) {
-    return;  // It has cancelled none, or the protocol version is below 9.
-  }
+bool RoundPart::has_many_survivors() const {
+  return context_.outbox.get_protocol_version() >= 9 &&
+         analysis_->get_survivors().size() > context_.config.part_lock_count;
+}
+
+// Does nothing unless the victim is on one of `victim_nodes`, and was cancelled at protocol
+// version 9.
+void RoundPart::record_survivor(MonotonicTime now, Survivor survivor, NodeMask victim_nodes) {
   const HugePageVector<ReportedLock>& locks = analysis_->get_table().get_locks();
-  for (const auto [request, victim] : analysis_->get_survivors()) {
-    if (locks[victim].node == victim_node && analysis_->get_plan().is_victim(victim)) {
-      context_.survivors.add_survivor(now, locks[request], cancel_times_[victim_node]);
-    }
+  if (const NodeId node = locks[survivor.victim].node;
+      (victim_nodes & get_node_bit(node)) != 0 && cancel_times_[node] != WallTime() &&
+      analysis_->get_plan().is_victim(survivor.victim)) {
+    context_.survivors.add_survivor(now, locks[survivor.request], cancel_times_[node]);
   }
+}
+
+// A cancel counts as unacknowledged until its survivors are recorded, so no round misses them.
+Task RoundPart::record_many_survivors() {
+  for (const Survivor survivor : analysis_->get_survivors()) {
+    record_survivor(round_.progress_time, survivor, round_.participants);
+    co_await runner_.count_steps(kSurvivorStepCount);
+  }
+  analysis_->get_plan().acknowledge_cancels(round_.participants);
 }
 
 void RoundPart::record_deadlocks(MonotonicTime now, NodeId victim_node) {

@@ -39,7 +39,10 @@ class RoundPart : public RoundTask {
   Task send_chunks(const LocksByNode& locks, ChunkSender send_chunk);
   void send_confirmation_query(NodeId node, LockSpan locks);
   void send_cancel_command(NodeId node, LockSpan victims);
-  void record_survivors(MonotonicTime now, NodeId victim_node);
+  // Whether they are too many to record in one step, as each node's cancels are acknowledged.
+  bool has_many_survivors() const;
+  void record_survivor(MonotonicTime now, Survivor survivor, NodeMask victim_nodes);
+  Task record_many_survivors();
   void record_deadlocks(MonotonicTime now, NodeId victim_node);
 
   SharedAnalysis analysis_;
