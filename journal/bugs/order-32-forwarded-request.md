@@ -38,7 +38,7 @@ alternating pairs gave 3.41 to 3.87 million requests/s, against 3.50 to 3.65 wit
 ## Across epochs
 
 The first fix left the order open around failures. A model-run tester then showed it with a join or an undrain alone: 21 times in 306 epochs. `SubmissionChecker` now runs in every simulator seed.
-Before these fixes it failed 74 of 5,770 mixed, handover, extended and handoff seeds, for these causes:
+Before these fixes it failed 74 of 5,770 mixed, handover, extended and handoff seeds, and later seeds showed rarer causes:
 
 | Cause | Fix |
 |---|---|
@@ -49,9 +49,11 @@ Before these fixes it failed 74 of 5,770 mixed, handover, extended and handoff s
 | On a frozen resource, one position came from the time of arrival and a later one from an estimated, earlier time. | An owner's positions rise. |
 | A demotion voided an undelivered grant, whose request then queued behind those that it had blocked. | It is resent with a position below that of every epoch. |
 | On a frozen resource, a range request got a reserved position, but an earlier plain one none. A second takeover put it last. | The earlier requests get theirs first. |
+| After the thaw, a request was queued at a new position. If the master then ended, a later one returned to its lower, reserved position. | A request is queued at the position that it got while the resource was frozen. |
 
 The tester's reading showed one more. A dropped request was resent through the directory node, so the origin's `RegistrationDone` ended its placeholder at the master first. It now goes to the node that has dropped it.
 If the report of the drop follows the last flush marker, it still takes the usual route, and arrives a link's delay after its placeholder has ended.
+That change first let the request of a dropped reservation pass, which still took the usual route. Ten of 12,500 fresh seeds showed it.
 
 | Option for the void grant, by analysis | Verdict |
 |---|---|

@@ -402,7 +402,9 @@ void LockQueues::notify_holder(const QueueHeads& heads, PoolIndex lock) {
 
 [[gnu::noinline]] void LockQueues::defer_request(QueueHeads& heads, PoolIndex lock,
                                                  ModeRequest request, std::uint64_t sequence) {
-  insert_request(heads, lock, request, 0, sequence != 0 ? sequence : ++last_sequence_);
+  const PoolIndex pending =
+      insert_request(heads, lock, request, 0, sequence != 0 ? sequence : ++last_sequence_);
+  requests_[pending].has_assigned_sequence = sequence != 0;
   if (can_wait(lock, request)) {
     Contention& contention = get_contention(heads);
     (locks_[lock].held_mode ? contention.deferred_conversion_modes

@@ -13,6 +13,7 @@ struct PendingRequest {
   ListLinks links;
   bool is_suspended = false;
   bool is_indexed = false;              // See QueueOrder.
+  bool has_assigned_sequence = false;   // The caller has chosen its deferred_sequence.
   Mode combined_mode = Mode::NL;        // Covers the held and the requested mode.
   std::uint64_t sequence = 0;           // 0 while deferred or suspended.
   std::uint64_t deferred_sequence = 0;  // Orders the deferred requests.

@@ -143,6 +143,29 @@ TEST_F(ResentRequestTest, PlainRequestStaysAheadOfLaterRangeThroughSecondTakeove
   expect_grants_in_order();
 }
 
+// The name thaws, and its master is demoted after it has reported only one of two positions.
+TEST_F(ResentRequestTest, QueuedRequestStaysAheadOfLaterReservedPosition) {
+  const std::string name = fmt::format("@{}/row", kFailingNode);
+  ShardMap map;
+  map.assign_shards(0b0111);
+  const NodeId successor = map.get_directory_node(HashedName(name));
+  const NodeId origin = (successor + 1) % 3;
+  injector_.cut_links(get_node_bit(kFailingNode), get_node_bit(successor), false, 100ms);
+  demote_node();
+  for (int count = 0; count < 3; ++count) {
+    locks_.push_back(client_.request_lock(origin, &cluster_.begin_transaction(origin), name,
+                                          Mode::EX, {}, false, make_integer_range(0, 3)));
+  }
+  cluster_.run_for(5ms);
+  network_.hold_link(successor, origin);
+  cluster_.run_for(100ms);
+  step_link(successor, origin, [this] { return locks_[1]->model->request->queued.has_value(); });
+  injector_.demote_node(successor);
+  wait_for_demotion(origin, successor);
+  network_.release_link(successor, origin);
+  expect_grants_in_order();
+}
+
 TEST(DroppedRequestQueueTest, KeepsOrderOfResendsAgainstOrderOfPlaceholders) {
   constexpr std::uint64_t kNameHash = 7;
   const auto make_request = [](NodeId node, std::uint64_t lock, RequestAge age) {
