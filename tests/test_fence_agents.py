@@ -69,10 +69,11 @@ def read_attempts(cluster):
     return (cluster.directory / "attempts").read_text().split()
 
 
-def is_running(process_id):
+def is_agent_running(cluster, process_id):
+    """A busy host reuses a process ID within seconds, so the working directory must match too."""
     try:
-        return ") Z " not in pathlib.Path(f"/proc/{process_id}/stat").read_text()
-    except (FileNotFoundError, ProcessLookupError):
+        return cluster.directory.samefile(f"/proc/{process_id}/cwd")
+    except (FileNotFoundError, PermissionError, ProcessLookupError):
         return False
 
 
@@ -234,7 +235,8 @@ def test_hanging_agent_is_killed_and_operator_can_confirm(start_with_holder):
     set_mode(cluster, "hang")
     cluster.stop_node(2, signal.SIGKILL)
     wait_until(lambda: len(read_attempts(cluster)) >= 2, "the agent has run twice")
-    wait_until(lambda: not is_running(read_attempts(cluster)[0]), "the first agent has ended")
+    wait_until(lambda: not is_agent_running(cluster, read_attempts(cluster)[0]),
+               "the first agent has ended")
     wait_for_fence_problem(cluster, "did not finish")
     assert cluster.get_info(0)["pending_request_count"] == 1
     run_operator(cluster, "confirm-fence", 2)
@@ -258,7 +260,7 @@ def test_agent_of_dead_runner_ends_before_its_target_rejoins(start_with_holder):
         (cluster.directory / f"node-{node_id}.processes").unlink()
         cluster.spawn_node(node_id)
     wait_for_join(cluster)
-    assert not is_running(agent)
+    assert not is_agent_running(cluster, agent)
 
 
 def test_password_is_on_no_command_line(start_with_holder):
@@ -269,9 +271,11 @@ def test_password_is_on_no_command_line(start_with_holder):
     supervisor = pathlib.Path(f"/proc/{os.getsid(int(agent))}")
     arguments = (supervisor / "cmdline").read_text() + (supervisor / "environ").read_text()
     assert str(cluster.directory / "agent") in arguments and PASSWORD not in arguments
+    assert is_agent_running(cluster, agent)
     for node_id in range(2):
         assert cluster.stop_node(node_id) == 0
-    wait_until(lambda: not any(map(is_running, read_attempts(cluster))), "every agent has ended")
+    wait_until(lambda: not any(is_agent_running(cluster, process_id)
+                               for process_id in read_attempts(cluster)), "every agent has ended")
 
 
 @pytest.mark.parametrize("missing_file", ["agent", "1.fence"])
