@@ -40,7 +40,7 @@ struct OwnerQuery {
 };
 
 struct ReportedLock {
-  LockDetails details;
+  LockDetails details;         // From version 9 without the name, which is that of the query.
   std::uint64_t sequence = 0;  // Orders queued requests; 0 if not queued.
 };
 
@@ -50,7 +50,7 @@ struct LockQueryReport {
   std::vector<ReportedLock> locks;
   bool ends_part = false;
   std::uint32_t part_count = 0;  // From the master, whose own answer is one of them. Otherwise 0.
-  // One of OwnerQuery::persistent_locks has ended. Another member's lock may have replaced it.
+  // One of OwnerQuery::persistent_locks has ended, and another member's lock may have replaced it.
   AddedField<9, bool> lacks_persistent_lock;
 };
 

@@ -5,7 +5,7 @@
 
 namespace interlock {
 
-// A grant, a notice or a lock's description costs its receiver more than its sender. Without a
+// A grant or a notice costs its receiver more than its sender. Without a
 // limit, the backlog would delay pings, and a healthy node would be demoted. So a barrier confirms
 // each half of the window. While the window is full, slices continue at a rate that any member can
 // follow, so a silent or distant one stops nothing. Not thread-safe.

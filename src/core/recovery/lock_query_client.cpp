@@ -12,16 +12,16 @@ constexpr std::size_t kMaxUnansweredRoundCount = 16;
 // Includes the rounds that await their barrier, and so the slowest member. start_rounds() takes
 // time quadratic in it.
 constexpr std::size_t kMaxRoundCount = 128;
-// A round is repeated if a persistent lock may have passed to a member that was not asked. Ordinary
-// releases look the same, and could go on for ever.
+// A round is repeated if a persistent lock may have passed to a member that was not asked. Beside
+// orphans, ordinary releases look the same, and could go on for ever.
 constexpr std::uint32_t kMaxRepetitionCount = 16;
 
 // Holders, queued conversions, queued new requests, and then the requests without a position.
 auto get_queue_key(const ReportedLock& lock) {
   const LockDetails& details = lock.details;
   const bool is_pending = details.requested_mode.has_value();
-  return std::tuple(std::string_view(details.name), is_pending, is_pending && lock.sequence == 0,
-                    !details.held_mode, lock.sequence, details.owner, details.transaction);
+  return std::tuple(is_pending, is_pending && lock.sequence == 0, !details.held_mode, lock.sequence,
+                    details.owner, details.transaction);
 }
 
 }  // namespace
@@ -102,7 +102,9 @@ void LockQueryClient::deliver_round(std::uint64_t round_id) {
   Round& round = entry->second;
   std::size_t count = 0;
   for (; count < context_.slice_size && !round.locks.empty(); ++count) {
-    round.result.append_element(round.locks.extract(round.locks.begin()).value().details);
+    auto lock = round.locks.extract(round.locks.begin());
+    lock.value().details.name = round.name;
+    round.result.append_element(lock.value().details);
   }
   for (; count < context_.slice_size && !round.query_ids.empty(); round.query_ids.pop_front()) {
     if (const auto query = queries_.find(round.query_ids.front()); query != queries_.end()) {

@@ -9,18 +9,40 @@ namespace {
 
 // Includes the work of the origin, which may be this node.
 constexpr std::uint32_t kDescriptionCost = 2 * WorkBudget::kChangeCost;
-// The origin sorts each description.
-constexpr std::uint32_t kWindowCostPerLock = 2;
+// The origin has ended a query by this age. See StallMonitor.
+constexpr Duration kMaxQueryAge = std::chrono::seconds(10);
 
 }  // namespace
 
-void LockQueryService::append_lock(MemberId origin, LockQueryReport& report,
-                                   ReportedLock lock) const {
+void LockQueryService::append_lock(MemberId origin, LockQueryReport& report, ReportedLock lock) {
   if (std::ssize(report.locks) == kMaxLocksPerMessage) {
-    context_.send(origin, report);
-    report.locks.clear();
+    send_report(origin, report);
+  }
+  if (context_.view.protocol_version >= 9) {
+    lock.details.name.clear();
   }
   report.locks.push_back(std::move(lock));
+}
+
+void LockQueryService::send_report(MemberId origin, LockQueryReport& report) {
+  context_.send(origin, report);
+  if (std::ssize(report.locks) == kMaxLocksPerMessage) {
+    std::size_t byte_count = 0;
+    encode_value(report, [&](const void* /*bytes*/, std::size_t size) { byte_count += size; });
+    record_sent(byte_count);
+  }
+  report.locks.clear();
+}
+
+void LockQueryService::record_sent(std::size_t byte_count) {
+  window_.record_sent(byte_count);
+  window_.try_start_barrier(barrier_);
+}
+
+bool LockQueryService::may_have_replaced_lock() const {
+  return requester_.get_link().get_publisher().has_replaced_lock_since(context_.now -
+                                                                       kMaxQueryAge) ||
+         requester_.get_transactions().has_orphaning_transaction();
 }
 
 bool LockQueryService::try_restore_name(const HashedName& name, NodeMask asked_predecessors) {
@@ -59,6 +81,7 @@ void LockQueryService::handle_message(MemberId sender, const ResourceQuery& quer
     });
   }
   ResourceReport report{.epoch = route.epoch,
+                        .start_time = context_.now,
                         .origin = route.origin,
                         .resource = serving_.master.get_resources().find(name),
                         .report = {query.query}};
@@ -125,18 +148,24 @@ void LockQueryService::send_owner_query(ResourceReport& resource_report, NodeId 
   locks.resize(locks.size() - count);
   context_.work_budget.consume_units(count * kDescriptionCost);
   context_.send(context_.view.members[node], query);
+  if (name.empty()) {
+    record_sent((query.locks.size() + query.persistent_locks.value.size()) * sizeof(LockId));
+  }
   ++resource_report.owner_part_count;
 }
 
 void LockQueryService::continue_resource_report(ResourceReport resource_report) {
-  if (resource_report.epoch != context_.view.epoch) {
-    return;  // The origin repeats its query.
+  if (resource_report.epoch != context_.view.epoch ||
+      context_.now - resource_report.start_time > kMaxQueryAge) {
+    return;  // The origin has repeated or ended its query.
   }
-  auto& [epoch, origin, resource, name, report, owner_part_count, locks, retained_locks] =
-      resource_report;
+  auto& [epoch, start_time, origin, resource, name, report, owner_part_count, locks,
+         retained_locks] = resource_report;
   const LockQueues& queues = serving_.master.get_queues();
   std::uint64_t allowance = context_.work_budget.get_allowance(kDescriptionCost);
-  for (; allowance != 0 && !retained_locks.empty(); --allowance, retained_locks.pop_back()) {
+  for (; allowance != 0 && !retained_locks.empty() &&
+         (!window_.is_full() || std::ssize(report.locks) < kMaxLocksPerMessage);
+       --allowance, retained_locks.pop_back()) {
     const PoolIndex index = retained_locks.back();
     context_.work_budget.consume_units(kDescriptionCost);
     if (!queues.get_locks().contains(index)) {
@@ -156,26 +185,27 @@ void LockQueryService::continue_resource_report(ResourceReport resource_report) 
   }
   bool is_complete = retained_locks.empty();
   for (NodeId node = 0; node < locks.size(); ++node) {
-    while (allowance != 0 && !locks[node].empty()) {
+    while (allowance != 0 && !locks[node].empty() && !window_.is_full()) {
       allowance -= std::min<std::uint64_t>(allowance, kMaxLocksPerMessage);
       send_owner_query(resource_report, node, {});
     }
     is_complete &= locks[node].empty();
   }
   if (!is_complete) {
-    return tasks_.schedule_task([this, rest = std::move(resource_report)]() mutable {
+    return schedule_continuation([this, rest = std::move(resource_report)]() mutable {
       continue_resource_report(std::move(rest));
     });
   }
   report.part_count = 1 + owner_part_count;
   report.ends_part = true;
-  context_.send(origin, report);
+  send_report(origin, report);
 }
 
 // The locks are listed at once, since a later split would hide one from both lists.
 void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& query) {
   OwnerReport owner_report{.origin = query.origin,
                            .report = {query.query},
+                           .start_time = context_.now,
                            .persistent_locks = query.persistent_locks.value};
   PageVector<LockId>& locks = owner_report.locks;
   const LockTable& table = requester_.get_table();
@@ -199,7 +229,7 @@ void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& que
         });
   }
   if (locks.size() > context_.work_budget.get_allowance(kDescriptionCost) ||
-      (std::ssize(locks) >= kMaxLocksPerMessage && is_window_full()) ||
+
       !continue_report(owner_report)) {
     if (owner_reports_.empty()) {
       tasks_.schedule_task([this] { continue_reports(); });
@@ -209,35 +239,33 @@ void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& que
 }
 
 bool LockQueryService::continue_report(OwnerReport& owner_report) {
-  auto& [origin, report, locks, described_count, persistent_locks] = owner_report;
+  auto& [origin, report, start_time, locks, described_count, persistent_locks] = owner_report;
+  if (context_.now - start_time > kMaxQueryAge) {
+    return true;
+  }
   const LockTable& table = requester_.get_table();
-  const std::size_t count = std::min<std::size_t>(
-      locks.size() - described_count, context_.work_budget.get_allowance(kDescriptionCost));
-  context_.work_budget.consume_units((count + 1) * kDescriptionCost);
-  for (const LockId id : std::span(locks).subspan(described_count, count)) {
-    if (const PoolIndex lock = table.find_record(id); lock != 0 && table.is_owned(lock)) {
+  const bool is_paced = std::ssize(locks) >= kMaxLocksPerMessage;
+  for (std::uint64_t allowance = context_.work_budget.get_allowance(kDescriptionCost);
+       described_count != locks.size(); ++described_count, --allowance) {
+    if (allowance == 0 || (is_paced && window_.is_full())) {
+      return false;
+    }
+    context_.work_budget.consume_units(kDescriptionCost);
+    if (const PoolIndex lock = table.find_record(locks[described_count]);
+        lock != 0 && table.is_owned(lock)) {
       requester_.get_grants().collect_upgrade(lock);
       append_lock(origin, report, describe_own_lock(lock));
     }
   }
-  described_count += count;
-  if (std::ssize(locks) >= kMaxLocksPerMessage) {
-    slice_window_.record_slice(context_.now, count * kWindowCostPerLock);
-    slice_window_.try_start_barrier(barrier_);
-  }
-  report.ends_part = described_count == locks.size();
-  if (report.ends_part) {
-    report.lacks_persistent_lock.value =
-        std::ranges::any_of(persistent_locks, [&](LockId id) { return table.find_lock(id) == 0; });
-    context_.send(origin, report);
-  }
-  return report.ends_part;
+  report.ends_part = true;
+  report.lacks_persistent_lock.value =
+      std::ranges::any_of(persistent_locks, [&](LockId id) { return table.find_lock(id) == 0; }) &&
+      may_have_replaced_lock();
+  send_report(origin, report);
+  return true;
 }
 
 void LockQueryService::continue_reports() {
-  if (is_window_full()) {
-    return tasks_.schedule_retry([this] { continue_reports(); });
-  }
   while (continue_report(owner_reports_.front())) {
     owner_reports_.pop_front();
     if (owner_reports_.empty() || context_.work_budget.is_spent()) {
@@ -245,7 +273,7 @@ void LockQueryService::continue_reports() {
     }
   }
   if (!owner_reports_.empty()) {
-    tasks_.schedule_task([this] { continue_reports(); });
+    schedule_continuation([this] { continue_reports(); });
   }
 }
 

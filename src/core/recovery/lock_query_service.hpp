@@ -2,7 +2,7 @@
 #pragma once
 
 #include "keeper/keeper.hpp"
-#include "protocol/slice_window.hpp"
+#include "protocol/barrier_window.hpp"
 #include "recovery/deferred_tasks.hpp"
 #include "recovery/serving_roles.hpp"
 
@@ -32,6 +32,7 @@ class LockQueryService {
   // The locks that a resource had when its query arrived, as far as they have not been passed on.
   struct ResourceReport {
     std::uint32_t epoch = 0;
+    MonotonicTime start_time;
     MemberId origin = MemberId::none;
     PoolIndex resource = 0;
     std::string name;
@@ -44,6 +45,7 @@ class LockQueryService {
   struct OwnerReport {
     MemberId origin = MemberId::none;
     LockQueryReport report;
+    MonotonicTime start_time;
     PageVector<LockId> locks;
     std::size_t described_count = 0;
     std::vector<LockId> persistent_locks;
@@ -52,7 +54,13 @@ class LockQueryService {
   // Describes as many locks as the budget allows, and returns whether the answer is complete.
   bool continue_report(OwnerReport& owner_report);
   void continue_reports();
-  bool is_window_full() const { return slice_window_.get_next_time() > context_.now; }
+  void schedule_continuation(DeferredTasks::Task task) {
+    window_.is_full() ? tasks_.schedule_retry(std::move(task))
+                      : tasks_.schedule_task(std::move(task));
+  }
+  void record_sent(std::size_t byte_count);
+  // Whether a lock that another member has listed can have passed to a guard or an adopter.
+  bool may_have_replaced_lock() const;
   void list_locks(ResourceReport& resource_report);
   // Sends one part with the last locks of `node`.
   void send_owner_query(ResourceReport& resource_report, NodeId node, std::string_view name);
@@ -62,7 +70,9 @@ class LockQueryService {
   // must wait for that.
   bool try_restore_name(const HashedName& name, NodeMask asked_predecessors);
   // Sends the earlier locks of `report` to `origin` if it is full.
-  void append_lock(MemberId origin, LockQueryReport& report, ReportedLock lock) const;
+  void append_lock(MemberId origin, LockQueryReport& report, ReportedLock lock);
+  // Sends and clears its locks.
+  void send_report(MemberId origin, LockQueryReport& report);
   ReportedLock describe_own_lock(PoolIndex lock) const;
 
   NodeContext& context_;
@@ -71,7 +81,7 @@ class LockQueryService {
   const Keeper& keeper_;
   MemberBarrier& barrier_;
   DeferredTasks& tasks_;
-  SliceWindow slice_window_;
+  BarrierWindow window_{context_};         // For the queries that need more than one message.
   std::deque<OwnerReport> owner_reports_;  // Unless it is empty, a task continues them.
 };
 

@@ -147,6 +147,7 @@ void PersistentLockPublisher::finish_lowering(LockId id) {
 void PersistentLockPublisher::erase_publication(PoolIndex lock) {
   if (get_role(lock) == PublicationRole::guard) {
     --table_.get_usage(table_.get_lockspace(lock)).guard_count;
+    replacement_time_ = context_.now;
   }
   publications_.set_publication(lock, {});
   adopted_locks_.erase(lock);
@@ -185,6 +186,14 @@ void PersistentLockPublisher::publish_end(PoolIndex lock, LockChangeType type,
   publications_.set_publication(lock,
                                 {publication.id, publication.mode, PublicationRole::former_holder});
   const MasterBinding& binding = table_[lock].binding;
+  if (type != LockChangeType::release) {
+    ++unlogged_orphan_count_;
+    handle_reply = [this, handle_end = std::move(handle_reply)](const KeeperReply& reply) {
+      --unlogged_orphan_count_;
+      replacement_time_ = context_.now;
+      handle_end(reply);
+    };
+  }
   LockChange change{type,
                     publication.id,
                     publication.mode,

@@ -35,6 +35,11 @@ class PersistentLockPublisher {
   // Whether the log may have a lock that only this node's locks cover.
   bool has_logged_locks() const { return !publications_.is_empty() || link_.has_pending_change(); }
 
+  // Whether a holder has become an orphan, or a guard has ended, at any time from `time` on.
+  bool has_replaced_lock_since(MonotonicTime time) const {
+    return unlogged_orphan_count_ != 0 || replacement_time_ >= time;
+  }
+
   // These two need a lock with a request.
   bool is_request_persistent(LockIndex lock) const {
     return table_[lock].is_persistent || table_.get_request(lock).request.has_flag(kPersistent);
@@ -183,6 +188,8 @@ class PersistentLockPublisher {
   KeeperLink link_{context_};
   PublicationTable publications_;
   std::uint64_t last_id_number_ = 0;
+  std::size_t unlogged_orphan_count_ = 0;
+  MonotonicTime replacement_time_ = MonotonicTime::min();
   // These three are by lock.
   PageHashMap<PoolIndex, ClaimedLock> claims_;
   PageHashMap<PoolIndex, AdoptedLock> adopted_locks_;

@@ -1,5 +1,6 @@
 // Only a call that identifies a persistent lock ends it, the log is the only authority on it, and
 // no orphan keeps a recovery from finishing.
+#include "protocol/query_messages.hpp"
 #include "simulator/tests/prepared_fixture.hpp"
 
 namespace interlock::simulator {
@@ -277,6 +278,21 @@ TEST_F(PersistentIdentityTest, QueryListsLockThatIsOrphanedMeanwhile) {
   network_.release_link(2, 1);
   ASSERT_EQ(cluster_.wait_for_status(query), StatusCode::ok);
   EXPECT_TRUE(are_equal(decode_query_result(*query.locks), {row_}));
+}
+
+// API-164.
+TEST_F(PersistentIdentityTest, QueryIsNotRepeatedForReleasedLock) {
+  const TransactionHandle transaction = cluster_.acquire_locks(1, {row_});
+  ASSERT_EQ(prepare_transaction(1, transaction, "id"), StatusCode::ok);
+  network_.hold_link(2, 1);
+  const Outcome& query = cluster_.start_query(3, LockQueryType::resource, row_.name);
+  run_for(2ms);
+  cluster_.end_transaction(1, transaction, /*orphan=*/false);
+  run_for(15ms);
+  network_.release_link(2, 1);
+  ASSERT_EQ(cluster_.wait_for_status(query), StatusCode::ok);
+  EXPECT_EQ(network_.get_delivered_count(OwnerQuery::kType), 1U);
+  EXPECT_EQ(network_.get_delivered_count(ResourceQuery::kType), 1U);
 }
 
 // PAGE-1. The parameters are the failed node, the orphan's mode, and its global ID.

@@ -193,6 +193,14 @@ TEST_F(StepWorkTest, OwnerDescribesDelegatedLocksInSlices) {
   EXPECT_LE(max_byte_count_, 2 * kMaxStepByteCount);  // A message has 256 descriptions.
 }
 
+// NODE-163. Without a window, the answer would queue for 0.3 s.
+TEST_F(StepWorkTest, AnswerToQueryDoesNotFillNarrowLink) {
+  acquire_delegated_locks();
+  cluster_.get_network().set_bandwidth(2'500'000);
+  query_all_locks();
+  EXPECT_LT(cluster_.get_network().get_max_queueing_delay(), 30ms);
+}
+
 TEST_F(StepWorkTest, QueryAfterTakeoverVisitsEachLockOnce) {
   acquire_delegated_locks();
   cluster_.crash_node(kMaster, /*refuses_connections=*/true);
