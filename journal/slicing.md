@@ -43,6 +43,6 @@ None of these was measured by itself. [The sweep](limits-sweep.md) has the measu
 
 | Operation | Grows with | Why it stays |
 |---|---|---|
-| A master looks for stalled requests | its queued requests | Only after 7.5 s of failure. |
+| A master looks for stalled range requests | the locks of one name | Only after 7.5 s of failure. |
 | `interlock abort` | the node's transactions | One comparison each, for an operator's command. |
 | A leave or a fence ends all requests | the node's locks | The node serves nobody afterwards. |

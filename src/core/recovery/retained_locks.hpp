@@ -1,8 +1,6 @@
 // The locks of departed owners at this master.
 #pragma once
 
-#include <tuple>
-
 #include "base/index_set.hpp"
 #include "base/page_containers.hpp"
 #include "master/master.hpp"
@@ -35,14 +33,22 @@ class RetainedLocks {
   bool has_unexpired_holder(const Resource& resource, const AcquireMessage& message) const;
   // If not, an adoption is an ordinary request.
   bool has_adoptable_lock(const Resource& resource, const AcquireMessage& message) const;
-  // Refuses, as retryable, each request that waits for a rebuild or a holder on `silent_nodes`,
-  // and did so at the previous call too. So a series of short rebuilds refuses nothing. Returns
-  // whether it has refused any.
-  bool refuse_stalled_requests(NodeMask silent_nodes);
+  // Begins a scan, unless one is running. It refuses, as retryable, each request that waits for a
+  // rebuild or a holder on `silent_nodes`, and did so in the previous scan too. So a series of
+  // short rebuilds refuses nothing.
+  void begin_stall_scan(NodeMask silent_nodes);
+  bool is_scanning_stalls() const { return stall_cursor_.has_value(); }
+  void run_stall_slice();
+  // The failure has ended.
+  void end_stall_scans() {
+    stall_cursor_.reset();
+    stall_marks_ = {};
+    stalled_resources_ = {};
+  }
 
  private:
-  using StalledRequestSet = PageHashSet<std::tuple<MemberId, LockId, std::uint32_t>>;
-
+  void check_for_stall(PoolIndex lock);
+  void record_stalled_request(PoolIndex lock);
   bool is_departed(PoolIndex lock) const {
     return !context_.view.contains(queues_.get_lock(lock).owner);
   }
@@ -57,7 +63,13 @@ class RetainedLocks {
   ScanCursor cursor_;  // Over the locks. While it is empty, every resource is up to date.
   std::uint32_t unscanned_request_count_ = 0;  // The lowest slots of the requests' pool.
   IndexSet updated_resources_;                 // Since begin_scan().
-  StalledRequestSet stalled_requests_;
+  ScanCursor stall_cursor_;                    // Over the requests.
+  NodeMask silent_nodes_ = 0;
+  std::uint64_t stall_scan_number_ = 0;
+  // By lock: a hash of its request, plus the number of the last scan in which that was stalled.
+  SparseArray<std::uint64_t> stall_marks_;
+  // Whether all requests are stalled, for the resources with many locks that this scan has met.
+  PageHashMap<PoolIndex, bool> stalled_resources_;
 };
 
 }  // namespace interlock

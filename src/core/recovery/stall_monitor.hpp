@@ -21,8 +21,10 @@ class StallMonitor {
       : context_(context), membership_(membership), rebuild_(rebuild), roles_(roles) {}
 
   MonotonicTime get_next_deadline() const {
-    return has_unqueued_slice_ || stalled_cursor_ || overdue_cursor_ ? context_.now
-                                                                     : next_check_time_;
+    return has_unqueued_slice_ || stalled_cursor_ || overdue_cursor_ ||
+                   roles_.serving.retained_locks.is_scanning_stalls()
+               ? context_.now
+               : next_check_time_;
   }
 
   void handle_message(MemberId /*sender*/, const StallNoticeMessage& /*message*/) {
@@ -42,6 +44,9 @@ class StallMonitor {
   void run_timers() {
     if (context_.now >= next_check_time_) {
       check_for_stall();
+    }
+    if (roles_.serving.retained_locks.is_scanning_stalls()) {
+      roles_.serving.retained_locks.run_stall_slice();
     }
     Restorer& restorer = roles_.requester.get_restorer();
     if (has_unqueued_slice_) {
@@ -92,7 +97,7 @@ class StallMonitor {
       roles_.locator.fail_older(context_.now - kMinimumAge, StatusCode::retryable);
     }
     if (failure_start_time_ <= context_.now - kStallTimeout) {
-      roles_.serving.retained_locks.refuse_stalled_requests(silent_nodes);
+      roles_.serving.retained_locks.begin_stall_scan(silent_nodes);
     }
   }
 
@@ -129,6 +134,7 @@ class StallMonitor {
     if (!has_fault && !is_rebuild_delayed()) {
       if (context_.now >= failure_end_time_) {
         failure_start_time_ = kNever;
+        roles_.serving.retained_locks.end_stall_scans();
         has_failed_request_ = false;
       }
       return;

@@ -173,6 +173,22 @@ TEST_F(StepWorkTest, GrantsAwaitTheirOwner) {
   wait_for_events(EventType::granted, kWaiterCount);
 }
 
+// NODE-165. No handler completes the recovery, so the master refuses the waiters after 7.5 s.
+TEST_F(StepWorkTest, StalledRequestsAreRefusedInSlices) {
+  request_range(3, Mode::EX, {});
+  wait_for_events(EventType::granted, 1);
+  for (std::int64_t index = 0; index < kLockCount; ++index) {
+    request_range(kOwner, Mode::EX, {});
+  }
+  wait_for_events(EventType::queued, kLockCount);
+  cluster_.crash_node(3, /*refuses_connections=*/true);
+  cluster_.get_scheduler().run_for(7s);
+  reset_maxima();
+  cluster_.get_scheduler().run_for(1300ms);  // The owner's own limit is 8.5 s.
+  EXPECT_EQ(errors_, std::vector(kLockCount, StatusCode::retryable));
+  EXPECT_LE(max_byte_count_, kMaxStepByteCount);
+}
+
 TEST_F(StepWorkTest, WitnessRetainsRecordsInSlices) {
   request_ranges(kMaster, EventType::granted);
   cluster_.crash_node(kMaster, /*refuses_connections=*/true);
