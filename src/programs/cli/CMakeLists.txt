@@ -6,7 +6,8 @@ target_compile_definitions(interlock_command_line PRIVATE INTERLOCK_VERSION="${P
 file(GLOB command_sources CONFIGURE_DEPENDS *_command.cpp)
 # An object library, so that only the link waits for the plugin.
 add_library(interlock_cli_objects OBJECT acceptance_survey.cpp accepted_record.cpp settings_copy.cpp
-            external_commands.cpp operator_support.cpp rbd_backup.cpp ${command_sources})
+            external_commands.cpp log_discard.cpp operator_support.cpp rbd_backup.cpp
+            ${command_sources})
 # CLI11 and JSON take about 15 s in each translation unit. See journal/test-time.md.
 if(NOT DEFINED CMAKE_UNITY_BUILD)
   set_target_properties(interlock_cli_objects PROPERTIES UNITY_BUILD ON)

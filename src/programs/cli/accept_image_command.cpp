@@ -3,19 +3,16 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include "backends/freshness.hpp"
-#include "backends/operator_storage.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
 #include "cli/accepted_record.hpp"
 #include "cli/decimal_option.hpp"
+#include "cli/log_discard.hpp"
 #include "cli/operator_support.hpp"
 #include "cli/rbd_backup.hpp"
 #include "disk/image_backup.hpp"
 #include "disk/log_verification.hpp"
 #include "disk/service_launcher.hpp"
-#include "membership/host_fence.hpp"
-#include "membership/record_changes.hpp"
 #include "posix/files.hpp"
 
 namespace interlock::cli {
@@ -111,46 +108,6 @@ Status restore_rbd_image(const ClusterConfig& config, const AcceptanceOptions& o
       *is_verified ? "" : kUnverifiedBackupNotice,
       options.should_discard_log ? kDiscardedLogNotice : "", escape_bytes(config.disk.rbd_image));
   return {};
-}
-
-// A node that joins meanwhile may have read the previous header, so it is evicted in turn.
-Status discard_log_beside_voters(const ClusterConfig& config) {
-  constexpr Duration kTimeout = std::chrono::seconds(10);
-  admin::RecordClient voters(config, kTimeout);
-  INTERLOCK_RETURN_IF_ERROR(backends::verify_freshness(config, kTimeout));
-  for (std::uint32_t discarded_epoch = 0;;) {
-    const Result<admin::StoredRecord> stored = voters.read_record();
-    INTERLOCK_RETURN_IF_ERROR(stored.get_status());
-    if (discarded_epoch != 0 && stored->record.epoch == discarded_epoch) {
-      return {};
-    }
-    const Result<bool> has_member = voters.has_renewing_member(stored->record);
-    INTERLOCK_RETURN_IF_ERROR(has_member.get_status());
-    if (*has_member) {
-      return {StatusCode::conflict, "a member is running. Stop every node, and repeat the command"};
-    }
-    const Result<MembershipRecord> record = voters.update_record([](MembershipRecord& current) {
-      const NodeMask nodes = current.get_member_nodes();
-      visit_nodes(
-          nodes, [&](NodeId node) { evict_node(current, node, std::chrono::system_clock::now()); });
-      return nodes != 0;
-    });
-    INTERLOCK_RETURN_IF_ERROR(record.get_status());
-    backends::OperatorStorage storage(config, kTimeout);
-    for (const Departure& departure : record->departures) {
-      INTERLOCK_RETURN_IF_ERROR(voters.fence_member(departure.member));
-      if (config.disk.backend != DiskBackend::san) {
-        INTERLOCK_RETURN_IF_ERROR(storage.fence_writer(departure.member));
-      } else if (awaits_host_fence(*record, departure.member)) {
-        return {StatusCode::conflict,
-                fmt::format("node {0} may still write to the SAN. Make sure that its process has "
-                            "ended, run `interlock confirm-fence {0}`, and repeat the command",
-                            get_node(departure.member))};
-      }
-    }
-    INTERLOCK_RETURN_IF_ERROR(storage.discard_lock_log(make_member_id(0, record->epoch + 1)));
-    discarded_epoch = record->epoch;
-  }
 }
 
 Status run_acceptance(const AcceptanceOptions& options) {
