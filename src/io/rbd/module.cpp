@@ -56,8 +56,10 @@ class RbdModule final : public Module {
     }
     const std::string partial_name = append_random_suffix(partial_prefix);
     RbdImage::create_image(connection, partial_name, config.disk.size);
+    std::string image_id;
     try {
       RbdImage image(connection, partial_name);
+      image_id = image.get_id();
       image.write_format(config);
       image.verify_settings(config);
       image.write_bytes(shared_storage::Area::log, 0, encode_empty_log_headers());
@@ -65,13 +67,18 @@ class RbdModule final : public Module {
       image.write_bytes(shared_storage::Area::stamps, 0,
                         std::string(shared_storage::kStampAreaSize, '\0'));
       fill_areas(image);
-      connection.write_object(get_image_id_object_name(config.disk), image.get_id());
+      connection.write_object(get_image_id_object_name(config.disk), image_id);
     } catch (const std::exception&) {
       rbd_remove(connection.get_pool(), partial_name.c_str());
       throw;
     }
     require_success(rbd_rename(connection.get_pool(), partial_name.c_str(), name.c_str()),
                     "name the new image");
+    // Each of two concurrent renames can return 0.
+    if (RbdImage(connection, name).get_id() != image_id) {
+      throw std::runtime_error(
+          fmt::format("a concurrent command has created disk.rbd_image = {}", escape_bytes(name)));
+    }
     rados_remove(connection.get_pool(), get_restore_object_name(config).c_str());
   }
 

@@ -260,9 +260,17 @@ Status found_voters(const ClusterConfig& config, const disk::ImageMetadata& meta
   std::vector<MemberId> fences;
   visit_nodes(~NodeMask{0},
               [&](NodeId node) { fences.push_back(make_member_id(node, metadata.fences[node])); });
-  return voter::found_voters(config,
-                             {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
-                             std::move(fences), timeout);
+  INTERLOCK_RETURN_IF_ERROR(voter::found_voters(
+      config, {.revision = metadata.record.revision, .bytes = metadata.record.bytes},
+      std::move(fences), timeout));
+  const Result<admin::StoredRecord> stored = admin::RecordClient(config, timeout).read_record();
+  INTERLOCK_RETURN_IF_ERROR(stored.get_status());
+  if (stored->record.epoch < decode_image_record(config, metadata.record).epoch) {
+    return {StatusCode::conflict,
+            "a concurrent command has given the voters a record with lower fencing tokens. Stop "
+            "the voters, delete their state files, start them, and repeat this command"};
+  }
+  return {};
 }
 
 void write_storage_settings(const disk::ImageMetadata& metadata, rbd::AreaAccess& areas) {
