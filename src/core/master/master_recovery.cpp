@@ -118,11 +118,11 @@ void Master::restore_lock(PoolIndex resource_index, const RestoreMessage& messag
   if (message.held_mode) {
     queues_.force_held_mode(resource.queues, lock, *message.held_mode);
     queues_.notify_holder(resource.queues, lock);
-    witness_link_.report_change(lock);
+    witness_link_.report_restore(lock);
   }
   if (message.request && message.sequence != 0) {
     queues_.restore_request(resource.queues, lock, *message.request, message.sequence);
-    witness_link_.report_change(lock);
+    witness_link_.report_restore(lock);
     if (resource.is_frozen) {
       get_submission_order(resource_index);
     }

@@ -62,6 +62,15 @@ class WitnessLink {
       send_record(lock, make_witness_record(lock), false);
     }
   }
+  // The same for a restored lock. No witness trusts an unsynchronized shard, so the record is left
+  // to the scan, which has a window, if that has yet to reach `lock`.
+  void report_restore(MasterLockIndex lock) {
+    if (const MasterLock& record = queues_.get_lock(lock);
+        record.owner == context_.self &&
+        !(lock_cursor_ && *lock_cursor_ <= lock && needs_synchronization(record.resource))) {
+      report_change(lock);
+    }
+  }
   // Precedes report_release(). Later answers to the owner of `lock` wait until the witness knows.
   void report_acknowledged_release(MasterLockIndex lock) {
     if (queues_.get_lock(lock).owner == context_.self) {

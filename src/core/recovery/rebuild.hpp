@@ -34,7 +34,7 @@ class Rebuild {
   // Takes every step whose condition now holds. Call it after each batch of input.
   void update_phase();
   bool has_urgent_work() const {
-    return cursor_ || restorer_.has_demanded_locks() || roles_.serving.has_urgent_work();
+    return cursor_ || restorer_.can_restore_demanded_locks() || roles_.serving.has_urgent_work();
   }
   void run_urgent_slice();
   bool has_background_work() const {

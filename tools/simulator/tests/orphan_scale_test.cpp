@@ -35,7 +35,15 @@ class OrphanScaleTest : public testing::Test {
       return transaction;
     });
     cluster_.get_scheduler().run_for(1s);
+    const MemberId owner = cluster_.get_member(kOwner);
     cluster_.crash_node(kOwner, true);
+    // The copies of the retained locks, which need barriers, are complete before the first guard.
+    cluster_.get_scheduler().run_for(1s);
+    initial_barrier_count_ = network_.get_delivered_count(BarrierRequest::kType);
+    ASSERT_EQ(get_orphan_count(), 0);
+    ASSERT_TRUE(
+        cluster_.call_engine(0, [&](Engine& engine) { return engine.complete_recovery(owner); })
+            .is_ok());
   }
 
   // Returns the elapsed time.
@@ -51,17 +59,18 @@ class OrphanScaleTest : public testing::Test {
     return cluster_.get_engine(0).get_statistics().orphan_count;
   }
 
-  SimulatedCluster cluster_{{.node_count = 4,
-                             .engine = {.slice_size = kSliceSize},
-                             .network = {.min_delay = kLinkDelay, .max_delay = kLinkDelay}}};
+  SimulatedCluster cluster_{
+      {.node_count = 4,
+       .engine = {.membership = {.has_recovery_handler = true}, .slice_size = kSliceSize},
+       .network = {.min_delay = kLinkDelay, .max_delay = kLinkDelay}}};
   SimulatedNetwork& network_ = cluster_.get_network();
+  std::uint64_t initial_barrier_count_ = 0;
 };
 
 TEST_F(OrphanScaleTest, GuardsNeedNoBarrierAndNoLogWrite) {
-  cluster_.get_scheduler().run_for(10ms);
   const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
   wait_for_orphans(kLockCount);
-  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType), 10);
+  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType) - initial_barrier_count_, 10);
   EXPECT_EQ(cluster_.get_log_area().get_step_count(), step_count);
 }
 

@@ -79,6 +79,24 @@ TEST_P(SlowLinkHandoverTest, RetainedLocksDoNotFillNarrowLink) {
   recover_member(member);
 }
 
+// NODE-191.
+TEST_P(SlowLinkHandoverTest, DemandedLocksDoNotFillNarrowLink) {
+  add_long_names(1, kFailingNode, 1, Mode::CW);
+  const std::string name = fmt::format("{:x<{}}", name_count_ - 1, kMaxNameSize);
+  for (int count = 0; count < 12000; ++count) {
+    request_unchecked_lock(1, name, Mode::CW);
+    request_unchecked_lock(2, name, Mode::CW);
+  }
+  cluster_.run_for(200ms);
+  network_.set_bandwidth(4 * kNarrowBandwidth);
+
+  injector_.crash_node(kFailingNode, true);
+  ClientLock& lock = request_lock(0, name, Mode::CR);
+
+  EXPECT_EQ(cluster_.wait_for_outcome(lock), StatusCode::ok);
+  EXPECT_LT(network_.get_max_queueing_delay(), 100ms);
+}
+
 // The rounds and the witness records share their links.
 TEST_P(SlowLinkHandoverTest, DrainAndPromotionDoNotFillNarrowLink) {
   for (NodeId master = 0; master < kNodeCount; ++master) {
