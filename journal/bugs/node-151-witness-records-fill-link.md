@@ -11,3 +11,4 @@
 **Cost.** The records take at least a round trip per window, and a silent witness pauses those for the others until its demotion. Until they are complete, a second failure freezes their shards. Each such empty record delays the master's answers to itself by up to a round trip.
 
 **Test.** `SlowLinkHandoverTest.WitnessRecordsDoNotFillNarrowLink`: the longest delay on a link was 220 ms, and must now be below 40.
+In the tester's case of 2 million names at 100 Mbit/s, unrelated requests had waited 3 to 9 s, and now at most 0.02 s (one run).

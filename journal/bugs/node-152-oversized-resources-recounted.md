@@ -10,4 +10,4 @@
 
 **Cost.** A table that has shrunk moves that much later.
 
-**Test.** `HandoverTest.OversizedResourcesAreRecountedRarelyAndDelayNoOther` shows the interval. No test measures the length of the step.
+**Test.** `HandoverTest.OversizedResourcesAreRecountedRarelyAndDelayNoOther` shows the interval. No test measures the length of the step. In the tester's case the longest request now takes 11 ms (one run).
