@@ -124,6 +124,16 @@ void DeadlockDetector::receive_message(MonotonicTime now, NodeId sender, Message
       return receive_query<CancelCommand>(now, sender, payload);
     case CancelReport::kType:
       return receive_report<CancelReport>(now, sender, payload);
+    case ReportProbe::kType:
+      if (outbox_.get_protocol_version() >= ReportProbeReply::kFirstVersion) {
+        outbox_.send(sender, ReportProbeReply{decode<ReportProbe>(payload).term});
+      }
+      return;
+    case ReportProbeReply::kType:
+      if (decode<ReportProbeReply>(payload).term == get_term() && reporter_) {
+        reporter_->record_probe_reply(now);
+      }
+      return;
     case TermNotice::kType:
       return receive_election_message<TermNotice>(now, sender, payload);
     case ResolverProbe::kType:

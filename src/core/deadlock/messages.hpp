@@ -206,6 +206,19 @@ struct CancelReport {
   AddedField<9, WallTime> cancel_time;  // Of the last victim.
 };
 
+// Member to resolver, after each large report. See ReportWindow.
+struct ReportProbe {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 19;
+  static constexpr std::uint32_t kFirstVersion = 9;
+  Term term;
+};
+
+struct ReportProbeReply {
+  static constexpr MessageType kType = kFirstDeadlockMessageType + 20;
+  static constexpr std::uint32_t kFirstVersion = 9;
+  Term term;
+};
+
 // The remaining messages elect the resolver.
 
 // From a new resolver to every member, and from every member to a new member.

@@ -23,11 +23,16 @@ constexpr Duration kCancelBatchInterval = std::chrono::microseconds(250);
 constexpr std::size_t kMaxNamedLockCount = 1024;
 // The leaf waits, and the blocking locks, that one of WaitQuery::unfiltered_nodes reports.
 constexpr std::uint32_t kMaxUnfilteredLockCount = 8192;
+constexpr std::size_t kElementSize = 100;  // About the encoded size of a WaitEntry.
 
 std::size_t count_elements(const WaitReport& report) {
   return report.entries.size() + report.holds.size() + report.awaited_names.size();
 }
 std::size_t count_elements(const HoldReport& report) { return report.entries.size(); }
+
+std::size_t estimate_size(const ConfirmationReport& report) {
+  return report.entries.size() * sizeof(LockConfirmation) + report.text.size();
+}
 
 std::uint64_t hash_name(RoundId round, std::string_view name) {
   return XXH3_64bits_withSeed(name.data(), name.size(), round.number);
@@ -66,9 +71,14 @@ void WaitReporter::run_timers(MonotonicTime now) {
   }
 }
 
+MonotonicTime WaitReporter::get_run_time(const TaskQueue& queue) const {
+  return &queue == &queues_[kMainQueue] ? std::max(queue.resume_time, window_.get_open_time())
+                                        : queue.resume_time;
+}
+
 void WaitReporter::run_slice(MonotonicTime now, TaskQueue& queue) {
   for (std::uint64_t step_count = 0;
-       step_count < kMinSliceStepCount && !queue.tasks.empty() && now >= queue.resume_time;
+       step_count < kMinSliceStepCount && !queue.tasks.empty() && now >= get_run_time(queue);
        queue.tasks.pop_front()) {
     SliceRunner& runner = queue.tasks.front();
     if (&queue == &queues_[kMainQueue]) {
@@ -87,7 +97,7 @@ MonotonicTime WaitReporter::get_next_deadline() const {
   MonotonicTime deadline = kNever;
   for (const TaskQueue& queue : queues_) {
     if (!queue.tasks.empty()) {
-      deadline = std::min(deadline, std::max(work_time_, queue.resume_time));
+      deadline = std::min(deadline, std::max(work_time_, get_run_time(queue)));
     }
   }
   return std::min(deadline, get_request_time());
@@ -116,6 +126,9 @@ void WaitReporter::request_round(MonotonicTime now) {
 void WaitReporter::receive_message(MonotonicTime now, const WaitQuery& query) {
   context_.election.monitor_resolver(now);
   context_.confirmations.expire_queries(now, query);
+  const WaitSource& source = context_.source;
+  window_.begin_round(kElementSize * (std::size_t{source.get_lock_count(LockSet::non_leaf_waits)} +
+                                      source.get_lock_count(LockSet::blocking_locks)));
   if (query.is_complete) {
     pacer_.begin_round(now, query.is_paced);
     cancel_count_ = 0;
@@ -209,6 +222,7 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
                                                                       : WallTime()};
     }
     context_.outbox.send(resolver_, report);
+    record_report(count_elements(report) * kElementSize);
     report.entries.clear();
     if constexpr (std::is_same_v<Report, WaitReport>) {
       report.holds.clear();
@@ -216,6 +230,14 @@ void WaitReporter::send_chunk(Report& report, bool is_last) {
       report.omitted_name_hashes.clear();
       report.joined_transactions.clear();
     }
+  }
+}
+
+void WaitReporter::record_report(std::size_t byte_count) {
+  if (resolver_ != context_.local_node &&
+      context_.outbox.get_protocol_version() >= ReportProbe::kFirstVersion &&
+      window_.record_report(work_time_, byte_count)) {
+    context_.outbox.send(resolver_, ReportProbe{context_.term});
   }
 }
 
@@ -347,6 +369,7 @@ Task WaitReporter::send_early_confirmations(SliceRunner& runner, RoundId round,
     ConfirmationQuery query{round, message.checks};
     co_await check_locks(runner, query, message.report);
     context_.outbox.send(resolver_, message);
+    record_report(estimate_size(message.report));
   }
 }
 
@@ -401,6 +424,7 @@ Task WaitReporter::confirm_locks(SliceRunner& runner, ConfirmationQuery query) {
   ConfirmationReport report{query.round};
   co_await check_locks(runner, query, report);
   context_.outbox.send(resolver_, report);
+  record_report(estimate_size(report));
 }
 
 Task WaitReporter::check_locks(SliceRunner& runner, ConfirmationQuery& query,

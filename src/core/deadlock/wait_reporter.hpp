@@ -10,6 +10,7 @@
 #include <span>
 
 #include "deadlock/confirmation_log.hpp"
+#include "deadlock/report_window.hpp"
 #include "deadlock/resolver_election.hpp"
 #include "deadlock/round_pacer.hpp"
 #include "protocol/outbox.hpp"
@@ -49,6 +50,10 @@ class WaitReporter {
   void receive_message(MonotonicTime now, HoldQuery query);
   void receive_message(MonotonicTime now, ConfirmationQuery query);
   void receive_message(MonotonicTime now, CancelCommand command);
+  void record_probe_reply(MonotonicTime now) {
+    work_time_ = now;
+    window_.record_probe_reply(now);
+  }
 
   void run_timers(MonotonicTime now);
   MonotonicTime get_next_deadline() const;
@@ -70,6 +75,7 @@ class WaitReporter {
   }
   // Uses the queue of the focused round instead if that is `round`.
   SliceRunner& add_task(MonotonicTime now, RoundId round, QueueIndex index = kMainQueue);
+  MonotonicTime get_run_time(const TaskQueue& queue) const;
   void run_slice(MonotonicTime now, TaskQueue& queue);
   Task visit_locks(SliceRunner& runner, LockSet set, LockVisitor visit);
   Task report_waits(SliceRunner& runner, WaitQuery query);
@@ -91,6 +97,8 @@ class WaitReporter {
   LockEntry make_entry(RoundId round, const Record& record) const;
   template <typename Report>
   void send_chunk(Report& report, bool is_last);
+  // Follows the sending of a report of about `byte_count` bytes.
+  void record_report(std::size_t byte_count);
 
   ReporterContext context_;
   const NodeId resolver_ = get_node(context_.term.resolver);
@@ -103,6 +111,7 @@ class WaitReporter {
   // Queries in progress. The resolver's limit on concurrent rounds bounds them.
   std::array<TaskQueue, kQueueCount> queues_;
   RoundPacer pacer_;
+  ReportWindow window_;
   std::uint32_t cancel_count_ = 0;          // Since the latest complete round began.
   std::uint32_t focused_round_number_ = 0;  // Of the latest.
   // The next focused round begins with the waits since this time, and with these conversions.

@@ -97,6 +97,32 @@ TEST_P(SlowLinkHandoverTest, DemandedLocksDoNotFillNarrowLink) {
   EXPECT_LT(network_.get_max_queueing_delay(), 100ms);
 }
 
+// DL-141. Each round reports all waits. Earlier versions have no window for that.
+TEST_P(SlowLinkHandoverTest, WaitReportsDoNotFillNarrowLink) {
+  constexpr int kNameCount = 4000;
+  ASSERT_TRUE(cluster_.call_engine(2, [](Engine& engine) {
+    const TransactionHandle holder = engine.begin_transaction({})->handle;
+    const TransactionHandle waiter = engine.begin_transaction({})->handle;
+    for (int index = 0; index < 2 * kNameCount; ++index) {
+      const std::string name = fmt::format("@2/{}", index / 2);
+      EXPECT_TRUE(engine.request_lock({index % 2 == 0 ? holder : waiter, name, Mode::EX}).is_ok());
+    }
+    return true;
+  }));
+  cluster_.run_for(1s);
+  network_.set_bandwidth(kNarrowBandwidth);
+
+  ClientTransaction& transaction = cluster_.begin_transaction(1);
+  cluster_.acquire_lock(transaction, "row", Mode::EX);
+  const TrueTime start_time = cluster_.get_scheduler().get_time();
+  const ClientLock& victim = cluster_.request_lock(transaction, "row", Mode::EX);
+
+  EXPECT_EQ(cluster_.wait_for_outcome(victim), StatusCode::deadlock);
+  EXPECT_LT(cluster_.get_scheduler().get_time() - start_time, 500ms);
+  EXPECT_EQ(network_.get_max_queueing_delay() < 40ms, GetParam() >= 9)
+      << network_.get_max_queueing_delay() / 1ms << " ms";
+}
+
 // The rounds and the witness records share their links.
 TEST_P(SlowLinkHandoverTest, DrainAndPromotionDoNotFillNarrowLink) {
   for (NodeId master = 0; master < kNodeCount; ++master) {

@@ -37,6 +37,6 @@ using EngineMessages = boost::mp11::mp_list<
     deadlock::OmittedWaitQuery, deadlock::TermNotice, deadlock::ResolverProbe,
     deadlock::ResolverProbeReply, deadlock::VoteRequest, deadlock::Vote,
     deadlock::EarlyConfirmation, deadlock::ThrashingNotice, deadlock::FocusQuery,
-    RestoreRefusedMessage, RestorePacingMessage>;
+    deadlock::ReportProbe, deadlock::ReportProbeReply, RestoreRefusedMessage, RestorePacingMessage>;
 
 }  // namespace interlock
