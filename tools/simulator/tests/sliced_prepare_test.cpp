@@ -13,9 +13,9 @@ class SlicedPrepareTest : public testing::TestWithParam<Interruption> {
 
   // Repeats the call with an interruption after ever more actions, until it finishes first.
   void sweep_interruptions(bool interrupts_end) {
-    std::vector<NamedMode> rows;
+    std::vector<NamedMode> rows(kRowCount);
     for (std::size_t index = 0; index < kRowCount; ++index) {
-      rows.push_back({fmt::format("row/{}", index)});
+      rows[index].name = fmt::format("row/{}", index);
     }
     std::set<std::size_t> logged_counts;
     bool is_finished = false;
