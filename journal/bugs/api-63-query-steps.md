@@ -10,7 +10,7 @@
 
 **Cost.** A lock that ends during a long query may be left out, as it could before. The answer to a long query waits for its owner's unfinished ends with `orphan`.
 
-**What remains.** The two lists are still made in one step each, of 10 to 20 ms for a million locks. A cursor would have to follow the splits of delegations, on the master and on owners of the previous release.
+**What remains.** The two lists are still made in one step each, of 20 to 30 ms for a million locks. A cursor would have to follow the splits of delegations, on the master and on owners of the previous release.
 `TXN.ADOPT` still decodes and answers its at most 65,536 locks in one step of the socket.
 
 **Tests.** `StepSizeTest.QueryVisitsHoldersInSlices` and `StepWorkTest.OwnerDescribesDelegatedLocksInSlices`.

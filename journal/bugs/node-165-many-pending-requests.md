@@ -1,4 +1,4 @@
-# NODE-165: a takeover with a million pending requests demoted and evicted further nodes
+# NODE-165: a takeover with a million pending requests demoted and evicted further nodes (fixed in part)
 
 **Found by** [the sweep](../limits-sweep.md), which a model ran. It was not shown with real processes.
 

@@ -1,4 +1,4 @@
-# NODE-50: steps that grew with the locks of one name or one prepare
+# NODE-50: steps that grew with the locks of one name or one prepare (fixed in part)
 
 **Found by** a model-run tester, and measured by [the sweep](../limits-sweep.md).
 
