@@ -198,6 +198,7 @@ its time. [The manual](../docs/README.md) describes today's. A *record* has meas
 | [Fuzzing](fuzzing.md) | In force |
 | [Checking the SQLite extension from outside](sqlite-checks.md) | In force |
 | [The time of scripts/test](test-time.md) | In force |
+| [A search for intermittent tests](intermittent-tests.md) | Record |
 | [Review of the code and its assumptions](review.md) | Record |
 
 ## Measurements
