@@ -14,3 +14,5 @@
 `TXN.ADOPT` still decodes and answers its at most 65,536 locks in one step of the socket.
 
 **Tests.** `StepSizeTest.QueryVisitsHoldersInSlices` and `StepWorkTest.OwnerDescribesDelegatedLocksInSlices`.
+
+The remainder is listed as API-167, with an expected failure in `tests/regression/node/large_shapes_demote_nodes.py`.

@@ -14,3 +14,5 @@ After 7.5 s of such takeovers, each master looked at all its requests in one ste
 **What remains** is in the sweep's entry.
 
 **Test.** `StepWorkTest.StalledRequestsAreRefusedInSlices` for the search. The first cause has no test, since simulated steps take no time.
+
+The remainder is listed as NODE-167, with an expected failure in `tests/regression/node/large_shapes_demote_nodes.py`.

@@ -21,3 +21,5 @@ Range waiters are granted in slices of 128.
 **What remains** is in the sweep's entry.
 
 **Tests.** `StepWorkTest`, `SlicedPrepareTest`, `SlicedNoticeTest` and `RestoredQueueTest`.
+
+The remainder is listed as NODE-166, with an expected failure in `tests/regression/node/large_shapes_demote_nodes.py`.
