@@ -158,6 +158,14 @@ Status reset_voters(const OperatorOptions& options, const ClusterConfig& config,
                         "command {}. Run it on a node's host",
                         stamp_area.get_status().get_message())};
   }
+  if (!stamp_area.is_ok() && !accepts_lost_settings) {
+    return {
+        StatusCode::io_error,
+        fmt::format("the nodes that answer may have missed a change of the lockspaces, which "
+                    "only the storage would show, and this command {}. Run it on a node's host, "
+                    "or add --accept-lost-settings to take their permissions",
+                    stamp_area.get_status().get_message())};
+  }
   const std::string area = stamp_area.is_ok() ? *stamp_area : "";
   const arbiter::RecordPosition stamped_position = arbiter::find_highest_position(
       voter::decode_stamp_table(area, shared_storage::kStampSlotSize, config.cluster_id));

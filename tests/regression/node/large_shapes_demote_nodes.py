@@ -1,6 +1,6 @@
-# case: NODE-166 waiters leave @race @manual
-# case: NODE-167 pending-requests pause @race @manual
-# case: API-167 delegated-holders none @race @manual
+# case: NODE-166 waiters leave @manual
+# case: NODE-167 pending-requests pause @manual
+# case: API-167 delegated-holders none @manual
 """A million locks of one shape take steps of over 10 ms, or get a healthy node demoted.
 
 The arguments are a shape and a fault of interlock-limits-bench, whose steps last as long as their
