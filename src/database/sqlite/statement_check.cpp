@@ -55,7 +55,7 @@ bool may_use_caches(sqlite3* handle, sqlite3_stmt* statement) noexcept try {
   return std::ranges::all_of(files, &DatabaseFile::is_cache_protected) ||
          count_running_statements(handle) <= 1 ||
          (statement != nullptr ? is_transaction_control(statement)
-                               : is_executing_only_transaction_control(handle)) ||
+                               : !may_interrupt_statement(handle)) ||
          std::ranges::all_of(std::vector(files.begin(), files.end()),
                              &DatabaseFile::try_verify_cache);
 } catch (const std::exception& error) {

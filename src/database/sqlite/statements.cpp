@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
 #include <string_view>
 
 namespace interlock::sqlite {
@@ -151,8 +150,19 @@ bool is_transaction_control(sqlite3_stmt* statement) {
       [=](const char* keyword) { return starts_with_keyword(statement, keyword); });
 }
 
-bool is_executing_only_transaction_control(sqlite3* connection) {
-  return count_executing_if(connection, std::not_fn(is_transaction_control)) == 0;
+bool may_interrupt_statement(sqlite3* connection) {
+  std::size_t candidate_count = 0;
+  bool has_writer = false;
+  const std::size_t executing_count = count_executing_if(connection, [&](sqlite3_stmt* statement) {
+    if (sqlite3_sql(statement) != nullptr && !is_transaction_control(statement)) {
+      ++candidate_count;
+      has_writer |= is_writer(statement);
+    }
+    return sqlite3_sql(statement) != nullptr;
+  });
+  const bool has_transaction = sqlite3_get_autocommit(connection) == 0 ||
+                               sqlite3_txn_state(connection, nullptr) == SQLITE_TXN_WRITE;
+  return candidate_count != 0 && !(executing_count > 1 && has_writer && has_transaction);
 }
 
 // These statements enable autocommit mode before they commit.

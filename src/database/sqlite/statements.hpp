@@ -22,8 +22,7 @@ struct Activity {
 
 // A statement is *running* from its first step to its end, and *executing* unless it has a current
 // row. A second executing one is *nested*: it serves a virtual table, a function or a schema load.
-// A statement that awaits its next step after SQLITE_BUSY cannot be told from an executing one. So
-// no check of a cache may be omitted because some executing statement needs none.
+// A statement that awaits its next step after SQLITE_BUSY cannot be told from an executing one.
 Activity get_activity(sqlite3* connection);
 std::size_t count_running_statements(sqlite3* connection);
 std::size_t count_running_writers(sqlite3* connection);
@@ -39,7 +38,10 @@ bool has_unmarked_step(sqlite3* connection);
 bool is_executing(sqlite3* connection, const char* keyword);
 // Whether `statement` begins or ends a transaction or a savepoint.
 bool is_transaction_control(sqlite3_stmt* statement);
-bool is_executing_only_transaction_control(sqlite3* connection);
+// For a caller that does not know which statement executes. False if it is surely transaction
+// control, or if it may be a nested write in a transaction: SQLite would roll that back, and the
+// outer statement may discard the error.
+bool may_interrupt_statement(sqlite3* connection);
 // Whether COMMIT or the outermost RELEASE is committing.
 bool is_in_commit_statement(sqlite3* connection);
 // Whether `PRAGMA integrity_check` or `quick_check` may be executing.
