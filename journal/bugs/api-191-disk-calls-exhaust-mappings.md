@@ -7,6 +7,7 @@
 **Cause.** Each call kept its mapping until its event was polled.
 
 **Fix.** A write drops its mapping once it has copied its bytes, since the node has the file. A read needs it until the poll, so a process may have 32,768, and further reads get `retryable`.
+The first version also refused each write at that limit, which a second tester found (`unpolled_reads_refuse_disk_writes.py`).
 
 **Cost.** Between 32,768 and about 65,000 unpolled reads used to work.
 

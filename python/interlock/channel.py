@@ -94,17 +94,24 @@ class Channel:
                 self.socket.shutdown(socket.SHUT_RDWR)
 
 
+def _replace_socket(descriptor: int) -> None:
+    # The process may have no other free descriptor. eventlet patches neither of these calls.
+    os.closerange(descriptor, descriptor + 1)
+    with contextlib.suppress(OSError):  # Above RLIMIT_NOFILE, `descriptor` stays closed.
+        placeholder = _socket.socket(socket.AF_UNIX).detach()
+        if placeholder != descriptor:
+            try:
+                os.dup2(placeholder, descriptor, inheritable=False)
+            finally:
+                os.close(placeholder)
+
+
 def _disconnect_inherited_sockets() -> None:
     """Keeps their descriptors valid, since gevent aborts if one that it watches is closed."""
     try:
         for descriptor in [inherited.fileno() for inherited in _sockets]:
             if descriptor >= 0:
-                # The process may have no other free descriptor. eventlet patches neither call.
-                os.closerange(descriptor, descriptor + 1)
-                placeholder = _socket.socket(socket.AF_UNIX).detach()
-                if placeholder != descriptor:
-                    os.dup2(placeholder, descriptor, inheritable=False)
-                    os.close(placeholder)
+                _replace_socket(descriptor)
     finally:
         _sockets_mutex.release()
 

@@ -23,7 +23,6 @@ Result<DiskTransfer> DiskTransfer::create(Client& client, const DiskCall& call) 
     if (call.type == OperationType::write_disk) {
       std::ranges::copy(call.buffer, std::exchange(transfer.shared_buffer_, {}).begin());
       transfer.mapping_ = {};  // The node has the file.
-      transfer.mapping_count_.reset();
     }
   }
   return transfer;
@@ -50,10 +49,12 @@ Status DiskTransfer::map_shared_buffer(Client& client) {
     shared_buffer_ = {&client.get_segment().get_block<std::byte>(*block_slot_), buffer_.size()};
     return {};
   }
-  mapping_count_.reset(&get_process_state().disk_mapping_count);
-  if (++*mapping_count_ > kMaxMappingCount) {
-    return {RetryCause::limit,
-            fmt::format("{} disk reads of this process await a poll", kMaxMappingCount)};
+  if (operation_.type == OperationType::read_disk) {
+    mapping_count_.reset(&get_process_state().disk_mapping_count);
+    if (++*mapping_count_ > kMaxMappingCount) {
+      return {RetryCause::limit,
+              fmt::format("{} disk reads of this process await a poll", kMaxMappingCount)};
+    }
   }
   const posix::FileDescriptor file = posix::create_memory_file("interlock-buffer", buffer_.size());
   mapping_ = posix::MemoryMapping(file.get(), buffer_.size());
