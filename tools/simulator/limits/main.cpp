@@ -50,7 +50,6 @@ void print_case(const Shape& shape, std::size_t size, std::string_view fault_nam
 // Returns the check of an option whose values are the names of `items`.
 CLI::Validator make_name_check(const auto& items, const auto& get_name) {
   std::vector<std::string> names;
-  names.reserve(std::size(items));
   names.reserve(items.size());
   for (const auto& item : items) {
     names.emplace_back(std::invoke(get_name, item));

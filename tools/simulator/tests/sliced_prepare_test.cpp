@@ -14,7 +14,6 @@ class SlicedPrepareTest : public testing::TestWithParam<Interruption> {
   // Repeats the call with an interruption after ever more actions, until it finishes first.
   void sweep_interruptions(bool interrupts_end) {
     std::vector<NamedMode> rows(kRowCount);
-    rows.reserve(kRowCount);
     for (std::size_t index = 0; index < kRowCount; ++index) {
       rows[index].name = fmt::format("row/{}", index);
     }
