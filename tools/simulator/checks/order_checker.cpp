@@ -81,13 +81,14 @@ class OrderChecker : public Checker {
   }
 
   // Whether `request` may have reached a demoted node while that was still the master. `earlier`
-  // had then reached only the successor, which awaits no demoted requester.
+  // had then reached only the successor, which awaits no demoted requester. The owner
+  // counts as that node only if no other node has answered the lock.
   bool may_precede_handover(const Lock& lock, const Request& request,
                             const Request& earlier) const {
     const auto may_have_answered = [&](const auto& entry) {
       const Member& master = entry.second;
       const auto demotion = master.demotion_times.upper_bound(request.epoch);
-      return (&master == lock.owner ||
+      return ((&master == lock.owner && lock.masters.empty()) ||
               (lock.owner->is_demoted && lock.masters.contains(master.id))) &&
              demotion != master.demotion_times.end() && earlier.queued &&
              earlier.queued->time >= demotion->second &&
