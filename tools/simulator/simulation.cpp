@@ -102,6 +102,22 @@ VoterOptions make_voter_options(const ClusterOptions& options) {
           .max_clock_drift_ppm = options.max_clock_drift_ppm};
 }
 
+// Restarts the nodes if all are down at the timeout. An earlier restart would change the schedules
+// of the seeds in which a supervisor restarts one.
+void wait_for_startup_with_crashes(CheckedCluster& cluster, FaultInjector& injector) {
+  if (cluster.try_wait_until_stable()) {
+    return;
+  }
+  for (NodeId node = 0; node < cluster.get_node_count(); ++node) {
+    if (cluster.is_running(node)) {
+      throw Violation("liveness", "the cluster did not converge at startup, although node {} runs",
+                      node);
+    }
+  }
+  visit_nodes(injector.get_all_nodes(), [&](NodeId node) { injector.start_node(node); });
+  cluster.wait_until_stable();
+}
+
 void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgrade_schedule,
                   std::uint64_t seed, Duration network_delay, const SeedFeatures& features) {
   Client client(cluster);
@@ -131,7 +147,11 @@ void run_scenario(CheckedCluster& cluster, Random& random, UpgradeSchedule& upgr
       injector.start_node(node);
     }
   }
-  cluster.wait_until_stable();
+  if (handoff_schedule) {
+    wait_for_startup_with_crashes(cluster, injector);
+  } else {
+    cluster.wait_until_stable();
+  }
   VoterFaultSchedule voter_schedule(cluster, injector, schedule, seed);
   std::optional<FenceSchedule> fence_schedule;
   if (features.has_fence_agents) {

@@ -265,19 +265,24 @@ void OrphanModel::check_listing(const OrphanQuery& query,
       throw Violation("orphan", "a listing has {}, which is no orphan", format_orphan(orphan));
     }
   }
+  // The loop ends none of these: it throws instead.
+  std::vector<const PersistentHold*> certain_orphans;
+  for (const PersistentHold& hold : holds_) {
+    if (must_be_orphan_since(hold, query.submitted)) {
+      certain_orphans.push_back(&hold);
+    }
+  }
   for (PersistentHold& hold : holds_) {
     if (!hold.may_be_orphan() || !is_certainly_selected(query, hold)) {
       continue;
     }
     const auto listed_count = std::ranges::count_if(
         orphans, [&](const ReportedOrphan& orphan) { return can_describe(orphan, hold); });
-    const auto expected_count =
-        std::ranges::count_if(hold.lock->resource->persistent_holds, [&](const auto* other) {
-          return other->possible_modes == hold.possible_modes &&
-                 other->transactions == hold.transactions &&
-                 other->lock->range == hold.lock->range &&
-                 must_be_orphan_since(*other, query.submitted);
-        });
+    const auto expected_count = std::ranges::count_if(certain_orphans, [&](const auto* other) {
+      return other->lock->resource == hold.lock->resource &&
+             other->possible_modes == hold.possible_modes &&
+             other->transactions == hold.transactions && other->lock->range == hold.lock->range;
+    });
     if (listed_count < expected_count) {
       throw Violation("orphan", "a query omits the orphan of {}", format_lock(*hold.lock));
     }

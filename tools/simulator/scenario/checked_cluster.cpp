@@ -66,11 +66,15 @@ CheckedCluster::CheckedCluster(const ClusterOptions& options)
   check_deadlines();
 }
 
-void CheckedCluster::wait_until_stable() {
+bool CheckedCluster::try_wait_until_stable() {
   const auto is_stable = [this] { return history_.get_faults().get_stable_since().has_value(); };
-  const Duration timeout = kMaxConvergenceTime + timing_allowance_;
-  if (!get_scheduler().run_until(is_stable, timeout)) {
-    throw Violation("liveness", "the cluster did not converge within {} s", get_seconds(timeout));
+  return get_scheduler().run_until(is_stable, kMaxConvergenceTime + timing_allowance_);
+}
+
+void CheckedCluster::wait_until_stable() {
+  if (!try_wait_until_stable()) {
+    throw Violation("liveness", "the cluster did not converge within {} s",
+                    get_seconds(kMaxConvergenceTime + timing_allowance_));
   }
 }
 

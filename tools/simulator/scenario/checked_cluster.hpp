@@ -12,6 +12,8 @@ class CheckedCluster : public SimulatedCluster, private ClusterObserver {
  public:
   explicit CheckedCluster(const ClusterOptions& options);
 
+  // Runs the simulation, and returns false at the timeout.
+  bool try_wait_until_stable();
   // Each runs the simulation, and throws Violation if its condition does not become true in time.
   void wait_until_stable();
   void wait_until_all_joined();

@@ -148,6 +148,8 @@ TEST(SimulationTest, KeepsEveryPromiseOnHandoffSeeds) {
                {{"fault", {"interrupted_handoff"}}});
 }
 
+TEST(SimulationTest, RestartsNodesThatAllCrashAtStartup) { verify_seeds(4'000'008'790, 1, {}); }
+
 TEST(SimulationTest, KeepsEveryPromiseOnFenceSeeds) {
   verify_seeds(kFirstFenceSeed, INTERLOCK_SIMULATOR_SEED_COUNT / 10,
                {{"fault", {"fence_confirmation", "leave_handover", "pending_fence"}}});
