@@ -10,4 +10,4 @@
 
 **Cost.** One more round trip and write of the log, and another for each further 4,096 locks.
 
-**Test.** `tests/regression/prepared/large_adoption_exceeds_deadline.py`. The slow links have none.
+**Test.** `tests/regression/prepared/large_adoption_exceeds_deadline.py`. `maximum_adoption_exceeds_deadline.py` has 65,536 locks, the socket and the slow links, and does not run in CI.

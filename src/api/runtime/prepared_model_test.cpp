@@ -20,7 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kRoundCount = 10;
-constexpr int kStepsPerRound = 40;
+constexpr int kStepsPerRound = 57;
 constexpr std::array<const char*, 2> kLockspaceNames{"default", "sales"};
 // Every transaction may hold these two, in CW and in PR. Any other name has one holder, in EX.
 constexpr const char* kTable = "@2/table";

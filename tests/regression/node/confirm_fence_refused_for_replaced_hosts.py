@@ -4,7 +4,8 @@
 
 Both nodes are killed, and restart at new addresses, as in "Replace a node's host". Each waits for
 the fence of its previous incarnation, which no member is left to run. Expected: the nodes join, at
-the latest after `interlock confirm-fence` for each. With --control, node 1 keeps its address.
+the latest after one `interlock confirm-fence` for each fence that `status` lists, and no such
+command is refused while its fence is pending. With --control, node 1 keeps its address.
 """
 
 import sys
@@ -29,6 +30,9 @@ def run_case():
     def is_healthy():
         return cluster.run_operator_command("status").returncode == 0
 
+    def is_fence_listed(node_id):
+        return f"confirm-fence {node_id}`" in cluster.run_operator_command("status").stdout
+
     with cluster:
         assert wait_until(is_healthy, 20)
         for node_id in NODE_IDS:
@@ -39,16 +43,21 @@ def run_case():
             replace_config_text(cluster, f"127.0.0.1:{port}", f"127.0.0.2:{port}")
         for node_id in NODE_IDS:
             cluster.start_node(node_id)
-        errors = []
+        unconfirmed_ids, errors = set(NODE_IDS), []
 
-        def confirm_fences():
-            errors[:] = [cluster.run_operator_command("confirm-fence", node_id).stderr.strip()
-                         for node_id in NODE_IDS]
+        def confirm_listed_fences():
+            for node_id in filter(is_fence_listed, sorted(unconfirmed_ids)):
+                unconfirmed_ids.remove(node_id)
+                result = cluster.run_operator_command("confirm-fence", node_id)
+                # A member that has joined runs the agent, which can end the fence first.
+                if result.returncode != 0 and is_fence_listed(node_id):
+                    errors.append(f"exit_status={result.returncode}: {result.stderr.strip()}")
             return is_healthy()
 
-        has_started = wait_until(confirm_fences, 20)
+        has_started = wait_until(confirm_listed_fences, 20)
         print(cluster.run_operator_command("status").stdout)
-        return not has_started, f"expected a start; actual: {has_started=}, confirm-fence: {errors}"
+        return (not has_started or bool(errors),
+                f"expected a start and no refusal; actual: {has_started=}, confirm-fence: {errors}")
 
 
 run_reproduction(run_case)

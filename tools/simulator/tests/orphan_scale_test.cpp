@@ -15,9 +15,13 @@ constexpr std::uint32_t kSliceCount = 64;
 constexpr std::uint32_t kLockCount = kSliceSize * kSliceCount;
 constexpr Duration kLinkDelay = 1ms;
 constexpr NodeId kOwner = 3;
+// RetainedLockReplicator counts at most 33 bytes for each of these locks, and sends a barrier to 2
+// members for each quarter of its window, which has at least 32 KiB.
+constexpr std::uint64_t kMaxCopyBarrierCount = 2 * (kLockCount * 33 / (8 << 10));
 
-// kOwner has crashed with kLockCount persistent locks, which node 0 will guard.
-class OrphanScaleTest : public testing::Test {
+// kOwner has crashed with kLockCount persistent locks, which node 0 will guard. The parameter is
+// has_recovery_handler. Without one, the guards overlap the copies of the retained locks.
+class OrphanScaleTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     cluster_.start_cluster();
@@ -37,6 +41,10 @@ class OrphanScaleTest : public testing::Test {
     cluster_.get_scheduler().run_for(1s);
     const MemberId owner = cluster_.get_member(kOwner);
     cluster_.crash_node(kOwner, true);
+    if (!GetParam()) {
+      cluster_.get_scheduler().run_for(10ms);
+      return;
+    }
     // The copies of the retained locks, which need barriers, are complete before the first guard.
     cluster_.get_scheduler().run_for(1s);
     initial_barrier_count_ = network_.get_delivered_count(BarrierRequest::kType);
@@ -61,24 +69,27 @@ class OrphanScaleTest : public testing::Test {
 
   SimulatedCluster cluster_{
       {.node_count = 4,
-       .engine = {.membership = {.has_recovery_handler = true}, .slice_size = kSliceSize},
+       .engine = {.membership = {.has_recovery_handler = GetParam()}, .slice_size = kSliceSize},
        .network = {.min_delay = kLinkDelay, .max_delay = kLinkDelay}}};
   SimulatedNetwork& network_ = cluster_.get_network();
   std::uint64_t initial_barrier_count_ = 0;
 };
 
-TEST_F(OrphanScaleTest, GuardsNeedNoBarrierAndNoLogWrite) {
+TEST_P(OrphanScaleTest, GuardsNeedNoBarrierAndNoLogWrite) {
   const std::uint64_t step_count = cluster_.get_log_area().get_step_count();
   wait_for_orphans(kLockCount);
-  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType) - initial_barrier_count_, 10);
+  EXPECT_LT(network_.get_delivered_count(BarrierRequest::kType) - initial_barrier_count_,
+            10 + (GetParam() ? 0 : kMaxCopyBarrierCount));
   EXPECT_EQ(cluster_.get_log_area().get_step_count(), step_count);
 }
 
 // One slice at a time would take a round trip per slice.
-TEST_F(OrphanScaleTest, GuardsArePipelined) {
+TEST_P(OrphanScaleTest, GuardsArePipelined) {
   wait_for_orphans(1);
   EXPECT_LT(wait_for_orphans(kLockCount) / (2 * kLinkDelay), kSliceCount / 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(RecoveryHandler, OrphanScaleTest, testing::Bool());
 
 }  // namespace
 }  // namespace interlock::simulator
