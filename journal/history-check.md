@@ -100,3 +100,17 @@ without a slow link. In the one that I traced, a partition of 1.16 s had separat
 
 The recorder used to skip the order check for every lock of a repeated first name in `acquire_all`. The call breaks ties by index, so only the later ones are skipped now.
 The plant for `orphan_has_origin` sometimes chose a name that this check does not cover, and now takes a prepared one.
+
+## A review of the exceptions
+
+A model compared each exception with the promises, by reading only.
+
+| Exception | Verdict | Now |
+|---|---|---|
+| `submission_order` | Permitted: the order is that of arrival. `queue_order` has no tolerance, and also covers the later locks of `acquire_all`. | Unchanged |
+| `value_lasts` | Permitted: the holder is past its incarnation's last lease. | Unchanged |
+| `timeout_on_time` | Permitted: it ignores only the poll that ends in `fenced`. | Unchanged |
+| `own_locks_listed` | Permitted, but too wide: it accepted PW for the whole PR hold, so a CW that never ended would pass. | PW is accepted only until a query during which the process has no write outstanding. A socket's lock keeps the wide exception, since the recorder cannot count its node's writes. |
+| `deadlock_lowest_cost` | Too wide: any fault excused a cheaper request, and so did any concurrent victim. | Only a fault of a node or a link does, or a victim that may have shared a cycle with that request's transaction. |
+| `wait_has_blocker` | **Not permitted:** a rebuild may delay a request, but not queue it without a blocker. The exception covers every conversion near any rebuild. | It stays while [ORDER-200](bugs/order-200-queued-without-blocker.md) is open. |
+| The simulator's `may_precede_handover` | Its 100 ms are an [unavoidable](view-lease.md) and listed limit. Its first term was **not permitted:** it excused any request of a demoted node, also one that a healthy master had served. | That term applies only if no other node has answered the lock. |

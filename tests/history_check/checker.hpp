@@ -353,8 +353,9 @@ class Checker {
           has_overlap(recovery_intervals_, request->call_ns, answer_ns)) {
         continue;
       }
-      // In a rebuild, a conversion may get `queued` because of its own held mode, and a request of
-      // a demoted master because of the witness record of its own void grant.
+      // The known issue ORDER-200: in a rebuild, a conversion may get `queued` because of its own
+      // held mode, and a request of a demoted master because of the witness record of its own void
+      // grant.
       const bool may_be_demoted =
           has_overlap(request->client->impairments, request->call_ns, answer_ns) &&
           has_overlap(epoch_changes_, request->call_ns, answer_ns);

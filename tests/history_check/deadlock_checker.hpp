@@ -82,17 +82,26 @@ class DeadlockChecker {
  private:
   // Whether the transaction of `request` may have survived another cycle after `request` and
   // `victim` were submitted. A new resolver assumes that of each request that was on a cycle.
-  static bool may_be_spared(const Entry& request, const Entry& victim,
-                            const EntryList& concurrent) {
+  bool may_be_spared(const Entry& request, const Entry& victim, const EntryList& concurrent) {
     const int64_t start_ns = std::max(request.call_ns, victim.call_ns);
-    if (has_overlap(fault_intervals, start_ns - 2 * kSecondNs, victim.outcome_ns)) {
+    if (has_overlap(node_fault_intervals, start_ns - 2 * kSecondNs, victim.outcome_ns)) {
       return true;
     }
     return get_class(victim.resource) != kRing &&
            std::ranges::any_of(concurrent, [&](const Entry* other) {
              return other != &victim && other != &request && other->outcome == kDeadlock &&
-                    get_possible_end(*other) >= start_ns;
+                    get_possible_end(*other) >= start_ns &&
+                    may_share_cycle(*other, request, concurrent);
            });
+  }
+
+  // Whether `victim` and a request of the transaction of `request` may have waited for each other.
+  bool may_share_cycle(const Entry& victim, const Entry& request, const EntryList& requests) {
+    WaitGraph graph = build_possible_graph(requests);
+    return std::ranges::any_of(graph.find_transitive_blockers(victim), [&](const Entry* blocker) {
+      return blocker->get_transaction_key() == request.get_transaction_key() &&
+             graph.find_transitive_blockers(*blocker).contains(&victim);
+    });
   }
 
   // The wait-for graph of `requests`. The certain graph is a subgraph of the real one, and the
@@ -128,6 +137,17 @@ class DeadlockChecker {
           visit(other, false);
         }
       }
+    }
+    std::set<const Entry*> find_transitive_blockers(const Entry& request) {
+      std::set<const Entry*> blockers;
+      for (std::deque<const Entry*> frontier{&request}; !frontier.empty(); frontier.pop_front()) {
+        visit_blockers(*frontier[0], false, [&](const Entry* blocker, bool) {
+          if (blockers.insert(blocker).second) {
+            frontier.push_back(blocker);
+          }
+        });
+      }
+      return blockers;
     }
   };
 
@@ -172,14 +192,19 @@ class DeadlockChecker {
     });
   }
 
-  bool may_be_on_cycle(const Entry& victim, const EntryList& requests, int64_t time_ns = 0) {
-    WaitGraph graph = build_graph(requests, [&](const Entry& hold, const Entry& request) {
+  // Has each edge that may have existed at `time_ns`, or at any time if that is 0.
+  WaitGraph build_possible_graph(const EntryList& requests, int64_t time_ns = 0) {
+    return build_graph(requests, [&](const Entry& hold, const Entry& request) {
       const int64_t end_ns = !hold.is_granted() ? get_possible_end(hold)
                              : hold.end_ns      ? hold.end_ns
                                                 : kNever;
       return hold.call_ns <= (time_ns ? time_ns : get_possible_end(request)) &&
              end_ns + (time_ns ? kMaxCallDelayNs : 0) >= std::max(time_ns, request.call_ns);
     });
+  }
+
+  bool may_be_on_cycle(const Entry& victim, const EntryList& requests, int64_t time_ns = 0) {
+    WaitGraph graph = build_possible_graph(requests, time_ns);
     // Request, and whether the path to it passes a holder.
     std::set<std::pair<const Entry*, bool>> visited;
     std::deque<std::pair<const Entry*, bool>> frontier{{&victim, false}};

@@ -80,8 +80,9 @@ struct History {
 };
 
 inline int64_t origin_ns;
-inline std::set<int64_t> fault_start_times{0};  // Of nodes, links and the disk.
-inline std::vector<Interval> fault_intervals;   // The same faults, merged.
+inline std::set<int64_t> fault_start_times{0};      // Of nodes, links and the disk.
+inline std::vector<Interval> fault_intervals;       // The same faults, merged.
+inline std::vector<Interval> node_fault_intervals;  // Only those of nodes and links, merged.
 inline uint64_t model_check_counts[kModelCheckCount];
 inline size_t max_example_count = getenv("EXAMPLE_COUNT") ? atoi(getenv("EXAMPLE_COUNT")) : 3;
 inline double to_seconds(int64_t time_ns) {
@@ -186,6 +187,9 @@ inline History load_history(const std::filesystem::path& directory) {
     if (!kind.ends_with("_process")) {
       fault_intervals.push_back(interval);
     }
+    if (!kind.ends_with("_process") && !kind.ends_with("_disk") && !kind.ends_with("_handler")) {
+      node_fault_intervals.push_back(interval);
+    }
     for (Client& client : history.clients) {
       const bool is_paused = (kind == "pause_node" && client.node == target) ||
                              (kind == "pause_process" && client.process_number == target);
@@ -212,6 +216,7 @@ inline History load_history(const std::filesystem::path& directory) {
     }
   }
   fault_intervals = merge_intervals(fault_intervals);
+  node_fault_intervals = merge_intervals(node_fault_intervals);
   for (Client& client : history.clients) {
     client.pauses = merge_intervals(client.pauses);
     client.impairments = merge_intervals(client.impairments);

@@ -429,6 +429,7 @@ class RandomCaller {
     }
     if (event.type == EventType::disk_completed) {
       --write_count_;
+      ++finished_write_count;
     }
     if (event.type > EventType::blocking) {
       return;
@@ -871,9 +872,14 @@ class RandomCaller {
     if (!lock.pending.empty() || lock.may_lag || lock.is_attached) {
       return;
     }
+    const uint64_t earlier_finished_count = finished_write_count;
     const auto listed_locks = interface_->query_resource(get_name(lock.first_request->resource));
     if (!check_status(listed_locks.get_status(), &lock)) {
       return;
+    }
+    // A socket's lock may wait for writes of its node, which this process cannot count.
+    if (!socket_ && started_write_count == earlier_finished_count) {
+      lock.may_have_both_modes = false;
     }
     uint64_t listed_modes = 0;
     for (const LockDetails& details : *listed_locks) {
@@ -912,7 +918,12 @@ class RandomCaller {
     }
     const uint32_t choice = session_.draw_index(10), resource = draw_resource();
     if (choice < 1) {
-      write_count_ += session_.queue->write_disk(1 << 20, kBytes, false, nullptr).is_ok();
+      ++started_write_count;
+      if (session_.queue->write_disk(1 << 20, kBytes, false, nullptr).is_ok()) {
+        ++write_count_;
+      } else {
+        ++finished_write_count;
+      }
     } else if (choice < 4) {
       recorder_.header->prefetch_count +=
           session_.node.prefetch_lock(get_name(resource), draw_mode(resource)).is_ok();

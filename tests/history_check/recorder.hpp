@@ -34,6 +34,8 @@ constexpr uint32_t kMixedCount = 64, kMixedPersistentCount = 24, kTryLockCount =
 inline std::atomic<int> received_signal;
 inline std::atomic<int64_t> handler_resume_ns;
 inline std::atomic<uint32_t> transaction_count, lock_count;
+// The library's disk writes of this process. One is counted before its call, and after its outcome.
+inline std::atomic<uint64_t> started_write_count, finished_write_count;
 
 inline int64_t get_time_ns() {
   timespec time;

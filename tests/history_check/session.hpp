@@ -140,6 +140,7 @@ class Session {
         }
       } else if (event.type == EventType::disk_completed) {
         recorder.record_outcome(std::exchange(pending_write, nullptr), event.status);
+        ++finished_write_count;
       } else if (event.type == EventType::queued || event.type == EventType::granted ||
                  event.type == EventType::failed) {
         if (event.context != record) {
@@ -252,11 +253,14 @@ class Session {
     RecordPointer record = recorder.add_record(kDiskWrite, resource);
     record->token = ++counter;
     const auto bytes = std::as_bytes(std::span(&counter, 1));
+    ++started_write_count;
     if (draw_percent(50)) {
       recorder.record_outcome(record, node.write_disk(offset, bytes, false).get_code());
     } else if (queue->write_disk(offset, bytes, false, nullptr).is_ok()) {
       pending_write = record;
+      return;
     }
+    ++finished_write_count;
   }
 
   void end_transaction(ReleaseOptions release_options) {
@@ -275,6 +279,7 @@ class Session {
     for (Event event; pending_write;) {
       if (queue->poll({&event, 1}, 1s) && event.type == EventType::disk_completed) {
         recorder.record_outcome(std::exchange(pending_write, nullptr), event.status);
+        ++finished_write_count;
       }
     }
   }

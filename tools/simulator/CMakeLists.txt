@@ -45,7 +45,7 @@ interlock_add_test(takeover SOURCES tests/takeover_test.cpp tests/takeover_order
                    tests/release_visibility_test.cpp tests/blocking_notice_test.cpp
                    tests/behind_writes_test.cpp tests/handoff_test.cpp
                    tests/shard_change_test.cpp tests/paced_rebuild_test.cpp
-                   tests/pending_fence_test.cpp
+                   tests/pending_fence_test.cpp tests/unblocked_request_test.cpp
                    tests/range_lock_test.cpp
                    LIBRARIES interlock_simulator)
 interlock_add_test(handover SOURCES tests/handover_test.cpp tests/cancelled_drain_test.cpp
