@@ -9,7 +9,7 @@ Argument = str | bytes | int
 
 # The node closes a connection that declares a longer argument.
 MAX_ARGUMENT_SIZE = 16 << 20
-ENCODING_ERRORS = (TypeError, UnicodeError, CommandError)  # Of encode_command().
+ENCODING_ERRORS = (TypeError, ValueError, CommandError)  # Of encode_command().
 
 
 class Push(NamedTuple):

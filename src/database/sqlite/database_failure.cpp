@@ -64,7 +64,9 @@ int DatabaseFile::report_failure(int io_code) noexcept try {
   return code;
 } catch (const std::exception&) {
   abort_transaction(std::current_exception());
-  connection_.refuse_statements();
+  if (connection_.has_handle()) {
+    connection_.refuse_statements();
+  }
   return SQLITE_IOERR_NOMEM;
 }
 
