@@ -49,5 +49,35 @@ Seed 2000610182, 1 of a tester's 48,000, was [REC-140](bugs/rec-140-second-adopt
 
 Leads that remain:
 
-- SQLite's check skips a statement that is nested in a user function, and misses a user function that replaces the trace callback.
-- While the lock log fills to its limit, single prepares took 0.8 to 2.4 s, and one was refused with the cause `recovery` although no node had failed.
+- SQLite's check misses a user function that replaces the trace callback.
+- While the lock log filled to its limit, one prepare was refused with the cause `recovery` although no node had failed. Its delays were PREP-162.
+
+## At the limits
+
+Three more models tested f21856c4 for an hour, and four tested the resulting fixes at b05e2508 for half an hour. The host was saturated throughout, so the send thread and its rings probably never ran.
+
+| Subject | Class 1 | Class 2 | Class 3 | Of these, in no release |
+|---|--:|--:|--:|--:|
+| The core | 0 | 4 | 3 | 2 |
+| The clients | 2 | 2 | 3 | 0 |
+| The operator's tools | 4 | 3 | 2 | 3 |
+| Fixes of order, deadlocks and handover | 0 | 2 | 1 | 3 |
+| Fixes of slices and windows | 0 | 1 | 3 | 4 |
+| Fixes of fences and storage | 1 | 0 | 8 | 8 |
+| Fixes of the clients | 1 | 1 | 5 | 4 |
+
+The fixes do not converge yet: they had as many finds as the code before them, 23, of which 20 were caused by a fix. The first three testers found no way to two holders of a lock.
+The core's four class 2 bugs were one kind, a bulk transfer without flow control, which only a link of limited rate shows. The repairs of the last four rows have been read by another model, but not tested by one.
+
+The core's tester checked 8.5 million recorded requests in 26 minutes, 4 of 10 runs mixed with 0.5.0. Its other checkers ran for 3 to 8.5 minutes each.
+
+Leads:
+
+- A crash with 900,000 queued requests of one node, on links of 200 Mbit/s, got a survivor evicted in one run. Resent requests have no window.
+- `fail_if_retained` requests waited 3.3 s for a rebuild on narrow links. A rebuild with 400,000 locks of a member 0.2 s away takes 37 s.
+- `acquire_all` of 300,000 names takes over 100 s at a round trip of 20 ms, and 2,000 concurrent `hold_at_least` calls on one name take 17 s in Python.
+- The idle timeout terminates a process that only polls. A process's first `Node::open` aborts if it follows OpenSSL's exit handler.
+- A reset with no node running forgets a removed node's pending fence. `restore` of 0.5.0 undoes a finalization. SIGTERM just after a join sometimes exits with 1.
+- On `local`, a running peer reads the bytes of a failed write. `--discard-lock-log` may undo a concurrent `evict --keep-out`.
+- Back-to-back large prepares may starve the keeper's writes. In a mixed cluster, 1,025 orphans once remained after `PREPARED.END`.
+- By reading: a void grant can fail while later names of its `acquire_all` stay granted, and a slow `NOTXN` request is cancelled if `begin_transaction` is refused.
