@@ -18,6 +18,8 @@ constexpr Duration kRoundTripPerBackgroundSlice = std::chrono::microseconds(1500
 constexpr std::size_t kMaxConcurrentRoundCount = 16;
 // A round with long names has fewer resources, so that it cannot fill a ByteWindow by itself.
 constexpr std::size_t kMinRoundCountPerWindow = 8;
+// The same while rounds cannot overlap. A window at most doubles the bytes that were in flight.
+constexpr std::size_t kMinSerialRoundCountPerWindow = 2;
 // The approximate encoded sizes of a BoundLock, and of a TransferredLock or a witness record
 // without its name, value and range.
 constexpr std::size_t kSuspendedLockSize = 13;
@@ -228,7 +230,9 @@ void HandoverSender::seal_resource(SealedResource resource, std::uint32_t lock_c
       slow_owners != 0 && !master_.can_move_resource(resource.index, slow_owners);
   std::size_t& name_size = selection.name_sizes[resource.destination];
   if ((!selection.sealed_resources.empty() && has_slow_owner != selection.has_slow_owner) ||
-      name_size >= windows_[resource.destination].get_size() / kMinRoundCountPerWindow) {
+      name_size >=
+          windows_[resource.destination].get_size() /
+              (can_overlap_rounds() ? kMinRoundCountPerWindow : kMinSerialRoundCountPerWindow)) {
     return postponed_resources_.push_back(resource.index);
   }
   name_size += resources_[resource.index].name.get_view().size();
@@ -357,7 +361,7 @@ void HandoverSender::handle_message(MemberId sender, const SuspendReply& reply) 
       --round->unanswered_counts[node] == 0) {
     round->awaited_nodes &= ~node_bit;
     const Duration duration = context_.now - round->start_time;
-    windows_[node].record_answer(round->marks[node], context_.now);
+    windows_[node].record_partial_answer(round->marks[node], context_.now);
     slow_nodes_ = duration > kMinRoundTimeout ? slow_nodes_ | node_bit : slow_nodes_ & ~node_bit;
     if (round->awaited_nodes == 0) {
       round_trip_ = context_.now - round->start_time;
