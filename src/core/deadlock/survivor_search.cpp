@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 #include "deadlock/exact_selector.hpp"
 
@@ -36,6 +37,27 @@ bool try_append_exact_survivors(const WaitForGraph& graph, const CycleSearch& se
   return !cycles.empty();
 }
 
+// One linear search that covers the searches of all survivors in `component`: their cycles consist
+// of survivors, and of requests that were dispatched before the latest survival_time.
+bool may_have_spared_request(const WaitForGraph& graph, CycleSearch& search,
+                             const VertexList& component) {
+  WallTime end_time;
+  for (const Vertex vertex : component) {
+    if (graph.is_request(vertex)) {
+      end_time = std::max(end_time, graph.get_lock(vertex).survival_time);
+    }
+  }
+  if (end_time == WallTime()) {
+    return false;
+  }
+  VertexList scope;
+  std::ranges::copy_if(component, std::back_inserter(scope), [&](Vertex vertex) {
+    return !graph.is_request(vertex) || graph.get_lock(vertex).survival_time != WallTime() ||
+           graph.get_lock(vertex).dispatch_time < end_time;
+  });
+  return scope.size() == component.size() || !search.find_first_cycle(scope).empty();
+}
+
 }  // namespace
 
 void append_survivors(const WaitForGraph& graph, const CycleSearch& search,
@@ -63,13 +85,13 @@ VertexList list_spared_requests(const WaitForGraph& graph, CycleSearch& search,
   const std::uint64_t last_step = search.get_step_count() + kMaxSparingStepCount;
   VertexList requests;
   for (const VertexList& component : components) {
-    bool has_scope = false;
+    if (!may_have_spared_request(graph, search, component)) {
+      continue;
+    }
+    search.set_scope(component);
     for (const Vertex vertex : component) {
       if (!graph.is_request(vertex) || graph.get_lock(vertex).survival_time == WallTime()) {
         continue;
-      }
-      if (!std::exchange(has_scope, true)) {
-        search.set_scope(component);
       }
       const CycleConstraint constraint{.end_time = graph.get_lock(vertex).survival_time};
       if (search.get_step_count() >= last_step ||

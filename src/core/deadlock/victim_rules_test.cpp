@@ -230,6 +230,34 @@ TEST(VictimRulesTest, Resolves40000RandomWaitsInBoundedSteps) {
   EXPECT_LT(cluster.get_slice_count(0), 10'000);
 }
 
+// DL-224. A search for each survivor would exceed the limit of steps.
+TEST(VictimRulesTest, TakesCheapestSurvivorOfLongCycleThatClosesAgain) {
+  constexpr std::uint64_t kRingSize = 1500;
+  for (const std::uint64_t cheap_transaction : {kRingSize / 2 + 1, kRingSize - 1}) {
+    Scenario scenario = make_ring(1, kRingSize);
+    for (LockSpec& lock : scenario) {
+      lock.victim_cost = lock.transaction == cheap_transaction ? 1 : 3;
+    }
+    scenario = set_victim_cost(std::move(scenario), 1, 0);
+    FakeCluster cluster;
+    cluster.set_protocol_version(9);
+    cluster.add_scenario(scenario);
+    cluster.run_for(std::chrono::seconds(1));
+    ASSERT_EQ(cluster.get_victims().size(), 1);
+
+    LockSpec retry = scenario[*cluster.get_victims().begin()];
+    retry.victim_cost = 2;
+    cluster.add_lock(retry);
+    cluster.run_for(std::chrono::seconds(1));
+
+    std::vector<std::uint32_t> costs;
+    for (const std::size_t index : cluster.get_victims()) {
+      costs.push_back(cluster.get_scenario()[index].victim_cost);
+    }
+    EXPECT_THAT(costs, testing::UnorderedElementsAre(0, 1));
+  }
+}
+
 // The second round only finds that no cycle remains.
 TEST(VictimRulesTest, ResolvesDenseWaitsInOneRound) {
   for (const DenseShape& shape : {DenseShape{4000, 4, 100}, DenseShape{8, 1500, 1500}}) {

@@ -136,6 +136,19 @@ TEST_P(SecondVictimTest, CycleThatClosesAfterTheCancelTakesTheCheapestRequest) {
   EXPECT_THAT(list_victims(), ElementsAre("cheap", "costly"));
 }
 
+// No request of the first cycle is on the paused node.
+TEST_P(SecondVictimTest, NewCycleTakesTheCheapestRequestWhileFormerResolverIsPaused) {
+  ClientTransaction& cheap = prepare_row_cycle();
+  close_row_cycle(cheap);
+  cluster_.get_injector().pause_node(kResolverNode, 900ms);
+  cluster_.run_for(500ms);
+  client_.describe_transaction(cheap, 2);
+  request_lock("retry", cheap, "@1/b");
+  cluster_.run_for(1s);
+  expect_bug_only_if_listed("DL-225", list_victims() != std::vector<std::string>{"cheap", "costly"},
+                            testing::PrintToString(list_victims()));
+}
+
 TEST_P(SecondVictimTest, NextResolverSparesTheSurvivor) {
   break_first_table_cycle();
   cluster_.get_injector().crash_node(kResolverNode, /*refuses_connections=*/true);
