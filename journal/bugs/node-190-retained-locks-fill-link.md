@@ -8,6 +8,6 @@
 
 **Fix.** A `BarrierWindow` bounds those bytes. The records have no answer, so barriers confirm them, which needs no new message. The same run then had no error, and its longest wait was 80 ms.
 
-**Cost.** A silent demoted member now delays the later records too, and not only their confirmation.
+**Cost.** A silent serving member now delays the later records too, and not only their confirmation. A demoted one does not ([NODE-226](node-226-demoted-member-paces-copies.md)).
 
 **Test.** `SlowLinkHandoverTest.RetainedLocksDoNotFillNarrowLink`.

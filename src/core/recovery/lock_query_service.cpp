@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kDescriptionCost = 2 * WorkBudget::kChangeCost;
 // The origin has ended a query by this age. See StallMonitor.
 constexpr Duration kMaxQueryAge = std::chrono::seconds(10);
+// A window that is unused for this long has no query, and its link may change before the next one.
+constexpr Duration kMaxWindowIdleTime = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -29,14 +31,32 @@ void LockQueryService::send_report(MemberId origin, LockQueryReport& report) {
   if (std::ssize(report.locks) == kMaxLocksPerMessage) {
     std::size_t byte_count = 0;
     encode_value(report, [&](const void* /*bytes*/, std::size_t size) { byte_count += size; });
-    record_sent(byte_count);
+    record_sent(get_node(origin), byte_count);
   }
   report.locks.clear();
 }
 
-void LockQueryService::record_sent(std::size_t byte_count) {
-  window_.record_sent(byte_count);
-  window_.try_start_barrier(barrier_);
+LockQueryService::Receiver& LockQueryService::get_receiver(NodeId node) {
+  auto entry = receivers_.find(node);
+  if (entry == receivers_.end()) {
+    entry =
+        receivers_.emplace(node, Receiver{BarrierWindow(context_, get_node_bit(node)), {}}).first;
+  }
+  return entry->second;
+}
+
+bool LockQueryService::is_window_full(NodeId node) const {
+  const auto entry = receivers_.find(node);
+  return entry != receivers_.end() && entry->second.window.is_full();
+}
+
+void LockQueryService::record_sent(NodeId node, std::size_t byte_count) {
+  BarrierWindow& window = get_receiver(node).window;
+  if (context_.now - window.get_last_use_time() > kMaxWindowIdleTime) {
+    window.forget_measurements();
+  }
+  window.record_sent(byte_count);
+  window.try_start_barrier(barrier_);
 }
 
 bool LockQueryService::may_have_replaced_lock() const {
@@ -149,7 +169,7 @@ void LockQueryService::send_owner_query(ResourceReport& resource_report, NodeId 
   context_.work_budget.consume_units(count * kDescriptionCost);
   context_.send(context_.view.members[node], query);
   if (name.empty()) {
-    record_sent((query.locks.size() + query.persistent_locks.value.size()) * sizeof(LockId));
+    record_sent(node, (query.locks.size() + query.persistent_locks.value.size()) * sizeof(LockId));
   }
   ++resource_report.owner_part_count;
 }
@@ -164,7 +184,7 @@ void LockQueryService::continue_resource_report(ResourceReport resource_report) 
   const LockQueues& queues = serving_.master.get_queues();
   std::uint64_t allowance = context_.work_budget.get_allowance(kDescriptionCost);
   for (; allowance != 0 && !retained_locks.empty() &&
-         (!window_.is_full() || std::ssize(report.locks) < kMaxLocksPerMessage);
+         (!is_window_full(get_node(origin)) || std::ssize(report.locks) < kMaxLocksPerMessage);
        --allowance, retained_locks.pop_back()) {
     const PoolIndex index = retained_locks.back();
     context_.work_budget.consume_units(kDescriptionCost);
@@ -184,15 +204,17 @@ void LockQueryService::continue_resource_report(ResourceReport resource_report) 
     }
   }
   bool is_complete = retained_locks.empty();
+  bool is_blocked = is_complete || is_window_full(get_node(origin));
   for (NodeId node = 0; node < locks.size(); ++node) {
-    while (allowance != 0 && !locks[node].empty() && !window_.is_full()) {
+    while (allowance != 0 && !locks[node].empty() && !is_window_full(node)) {
       allowance -= std::min<std::uint64_t>(allowance, kMaxLocksPerMessage);
       send_owner_query(resource_report, node, {});
     }
     is_complete &= locks[node].empty();
+    is_blocked &= locks[node].empty() || is_window_full(node);
   }
   if (!is_complete) {
-    return schedule_continuation([this, rest = std::move(resource_report)]() mutable {
+    return schedule_continuation(is_blocked, [this, rest = std::move(resource_report)]() mutable {
       continue_resource_report(std::move(rest));
     });
   }
@@ -228,13 +250,21 @@ void LockQueryService::handle_message(MemberId /*sender*/, const OwnerQuery& que
                  table[lock].name.get_view() == query.name;
         });
   }
-  if (locks.size() > context_.work_budget.get_allowance(kDescriptionCost) ||
-
+  // A lock whose end awaits its slice may become an orphan, and no task runs until it has.
+  const bool awaits_orphan =
+      requester_.get_transactions().has_orphaning_transaction() &&
+      std::ranges::any_of(locks, [&](LockId id) {
+        const PoolIndex lock = table.find_record(id);
+        return lock != 0 && table[lock].transaction != 0 && !table.is_owned(lock);
+      });
+  if (awaits_orphan || locks.size() > context_.work_budget.get_allowance(kDescriptionCost) ||
       !continue_report(owner_report)) {
-    if (owner_reports_.empty()) {
-      tasks_.schedule_task([this] { continue_reports(); });
+    const NodeId origin = get_node(query.origin);
+    std::deque<OwnerReport>& owner_reports = get_receiver(origin).owner_reports;
+    if (owner_reports.empty()) {
+      tasks_.schedule_task([this, origin] { continue_reports(origin); });
     }
-    owner_reports_.push_back(std::move(owner_report));
+    owner_reports.push_back(std::move(owner_report));
   }
 }
 
@@ -247,7 +277,7 @@ bool LockQueryService::continue_report(OwnerReport& owner_report) {
   const bool is_paced = std::ssize(locks) >= kMaxLocksPerMessage;
   for (std::uint64_t allowance = context_.work_budget.get_allowance(kDescriptionCost);
        described_count != locks.size(); ++described_count, --allowance) {
-    if (allowance == 0 || (is_paced && window_.is_full())) {
+    if (allowance == 0 || (is_paced && is_window_full(get_node(origin)))) {
       return false;
     }
     context_.work_budget.consume_units(kDescriptionCost);
@@ -265,15 +295,16 @@ bool LockQueryService::continue_report(OwnerReport& owner_report) {
   return true;
 }
 
-void LockQueryService::continue_reports() {
-  while (continue_report(owner_reports_.front())) {
-    owner_reports_.pop_front();
-    if (owner_reports_.empty() || context_.work_budget.is_spent()) {
+void LockQueryService::continue_reports(NodeId origin) {
+  auto& [window, owner_reports] = get_receiver(origin);
+  while (continue_report(owner_reports.front())) {
+    owner_reports.pop_front();
+    if (owner_reports.empty() || context_.work_budget.is_spent()) {
       break;
     }
   }
-  if (!owner_reports_.empty()) {
-    schedule_continuation([this] { continue_reports(); });
+  if (!owner_reports.empty()) {
+    schedule_continuation(window.is_full(), [this, origin] { continue_reports(origin); });
   }
 }
 

@@ -1,6 +1,8 @@
 // Answers the queries of any node's LockQueryClient.
 #pragma once
 
+#include <map>
+
 #include "keeper/keeper.hpp"
 #include "protocol/barrier_window.hpp"
 #include "recovery/deferred_tasks.hpp"
@@ -51,14 +53,21 @@ class LockQueryService {
     std::vector<LockId> persistent_locks;
   };
 
+  // For the queries that need more than one message. A slow member delays only what it receives.
+  struct Receiver {
+    BarrierWindow window;
+    std::deque<OwnerReport> owner_reports;  // Unless it is empty, a task continues them.
+  };
+
+  Receiver& get_receiver(NodeId node);
+  bool is_window_full(NodeId node) const;
   // Describes as many locks as the budget allows, and returns whether the answer is complete.
   bool continue_report(OwnerReport& owner_report);
-  void continue_reports();
-  void schedule_continuation(DeferredTasks::Task task) {
-    window_.is_full() ? tasks_.schedule_retry(std::move(task))
-                      : tasks_.schedule_task(std::move(task));
+  void continue_reports(NodeId origin);
+  void schedule_continuation(bool is_blocked, DeferredTasks::Task task) {
+    is_blocked ? tasks_.schedule_retry(std::move(task)) : tasks_.schedule_task(std::move(task));
   }
-  void record_sent(std::size_t byte_count);
+  void record_sent(NodeId node, std::size_t byte_count);
   // Whether a lock that another member has listed can have passed to a guard or an adopter.
   bool may_have_replaced_lock() const;
   void list_locks(ResourceReport& resource_report);
@@ -81,8 +90,7 @@ class LockQueryService {
   const Keeper& keeper_;
   MemberBarrier& barrier_;
   DeferredTasks& tasks_;
-  BarrierWindow window_{context_};         // For the queries that need more than one message.
-  std::deque<OwnerReport> owner_reports_;  // Unless it is empty, a task continues them.
+  std::map<NodeId, Receiver> receivers_;  // Entries stay, since barriers refer to them.
 };
 
 }  // namespace interlock

@@ -35,6 +35,7 @@ void RetainedLockReplicator::begin_stage(Stage stage, MemberBarrier& barrier) {
   record_set_index_ = record_cursor_ = 0;
   barrier_ = &barrier;
   window_.forget_measurements();
+  window_.set_receivers(context_.view.get_serving_nodes());  // A demoted member is no witness.
   entry_cursor_ = lock_cursor_ = resource_cursor_ = 0;
   last_handle_ = 0;
   frozen_shards_.clear();

@@ -72,5 +72,27 @@ INSTANTIATE_TEST_SUITE_P(Interruptions, SlicedPrepareTest,
                          testing::Values(Interruption::owner_crash, Interruption::keeper_crash,
                                          Interruption::orphaning_end));
 
+// API-223. The owner masters and queries the names, so a repeated query needs no round trip.
+TEST(SlicedOrphaningTest, QueryListsLockWhoseEndAwaitsItsSlice) {
+  constexpr NodeId kOwner = 1;
+  std::vector<NamedMode> rows(512);
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    rows[index].name = fmt::format("@1/row/{}", index);
+  }
+  PreparedCluster cluster({.node_count = 4, .engine = {.slice_size = 4}});
+  const TransactionHandle transaction = cluster.acquire_locks(kOwner, rows);
+  ASSERT_EQ(cluster.wait_for_status(cluster.prepare_transaction(kOwner, transaction, "id")),
+            StatusCode::ok);
+  cluster.end_transaction(kOwner, transaction, /*orphan=*/true);
+
+  const auto& first = cluster.start_query(kOwner, LockQueryType::resource, rows.front().name);
+  const auto& last = cluster.start_query(kOwner, LockQueryType::resource, rows.back().name);
+
+  for (const auto* query : {&first, &last}) {
+    ASSERT_EQ(cluster.wait_for_status(*query), StatusCode::ok);
+    EXPECT_FALSE(decode_query_result(*query->locks).empty());
+  }
+}
+
 }  // namespace
 }  // namespace interlock::simulator

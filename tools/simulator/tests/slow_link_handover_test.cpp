@@ -1,4 +1,5 @@
 // Drains on links with a low bandwidth or a long round trip.
+#include "protocol/byte_window.hpp"
 #include "protocol/handover_messages.hpp"
 #include "simulator/tests/takeover_fixture.hpp"
 
@@ -52,6 +53,16 @@ TEST_P(SlowLinkHandoverTest, RoundsDoNotFillNarrowLink) {
   EXPECT_EQ(network_.get_delivered_count(RestoreMessage::kType), 0);
 }
 
+// NODE-222.
+TEST_P(SlowLinkHandoverTest, RoundsOfLongNamesUseWideLink) {
+  add_long_names(0, kFailingNode, 12000);
+  const TrueTime start_time = cluster_.get_scheduler().get_time();
+
+  drain_and_wait();
+
+  EXPECT_LT((cluster_.get_scheduler().get_time() - start_time) / 1ms, GetParam() >= 9 ? 400 : 1000);
+}
+
 // NODE-151. The drained node is the witness of a third of these locks.
 TEST_P(SlowLinkHandoverTest, WitnessRecordsDoNotFillNarrowLink) {
   add_long_names(0, 0, 12000);
@@ -76,6 +87,27 @@ TEST_P(SlowLinkHandoverTest, RetainedLocksDoNotFillNarrowLink) {
 
   EXPECT_LT(network_.get_max_queueing_delay(), 60ms);
   EXPECT_EQ(network_.get_delivered_count(DepartedRecordMessage::kType), 12000);
+  recover_member(member);
+}
+
+// NODE-226.
+TEST_P(SlowLinkHandoverTest, SilentDemotedMemberDelaysNoRetainedLock) {
+  constexpr NodeId kSilentNode = 2;
+  injector_.demote_node(kSilentNode);
+  cluster_.wait_until_stable();
+  add_long_names(kFailingNode, 1, 12000, Mode::EX);
+  network_.set_bandwidth(4 * kNarrowBandwidth);
+  const auto get_record_count = [this] {
+    return network_.get_delivered_count(DepartedRecordMessage::kType);
+  };
+
+  const MemberId member = crash_node();
+  cluster_.wait_until([&] { return get_record_count() != 0; });
+  injector_.pause_node(kSilentNode, 600ms);
+  cluster_.run_for(500ms);
+
+  EXPECT_EQ(get_record_count(), 12000);
+  cluster_.run_for(1s);
   recover_member(member);
 }
 
@@ -196,6 +228,27 @@ TEST_P(SlowLinkHandoverTest, SeriesOfDrainsEndsNoWaitForHealthyHolder) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EachVersion, SlowLinkHandoverTest, testing::Values(8, 9));
+
+// NODE-221.
+TEST(ByteWindowTest, SizeDoublesUntilLongLinkQueuesBytes) {
+  ByteWindow window;
+  MonotonicTime now;
+  const auto send_full_window = [&](Duration round_trip) {
+    window.record_sent(window.get_size());
+    const ByteWindow::Mark mark = window.make_mark(now);
+    now += round_trip;
+    window.record_answer(mark, now);
+  };
+
+  for (int count = 0; count < 5; ++count) {
+    send_full_window(200ms);
+  }
+  EXPECT_EQ(window.get_size(), 1 << 20);
+  send_full_window(250ms);
+  EXPECT_EQ(window.get_size(), 1 << 20);
+  send_full_window(500ms);
+  EXPECT_EQ(window.get_size(), 1 << 19);
+}
 
 }  // namespace
 }  // namespace interlock::simulator

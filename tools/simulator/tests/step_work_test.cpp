@@ -217,6 +217,22 @@ TEST_F(StepWorkTest, AnswerToQueryDoesNotFillNarrowLink) {
   EXPECT_LT(cluster_.get_network().get_max_queueing_delay(), 30ms);
 }
 
+// API-220. The origin's final barrier needs one round trip to the slow member.
+TEST_F(StepWorkTest, UninvolvedSlowMemberDoesNotPaceQuery) {
+  constexpr NodeId kSlowNode = 3;
+  acquire_delegated_locks();
+  query_all_locks();
+  for (NodeId node = 0; node < kSlowNode; ++node) {
+    cluster_.get_network().add_link_delay(kSlowNode, node, 200ms);
+  }
+  cluster_.get_scheduler().run_for(5s);
+
+  const TrueTime start_time = cluster_.get_scheduler().get_time();
+  query_all_locks();
+
+  EXPECT_LT((cluster_.get_scheduler().get_time() - start_time) / 1ms, 500);
+}
+
 TEST_F(StepWorkTest, QueryAfterTakeoverVisitsEachLockOnce) {
   acquire_delegated_locks();
   cluster_.crash_node(kMaster, /*refuses_connections=*/true);
