@@ -6,7 +6,7 @@
 
 **Cause.** Above a round trip of 40 ms, a `ByteWindow` grew by at most a quarter in each, so it needed 22 round trips to reach 4 MiB.
 
-**Fix.** It doubles while an answer shows at most a quarter of the permitted queueing delay, which takes 7 round trips.
+**Fix.** It doubles while an answer shows at most a quarter of the permitted queueing delay, which takes 7 round trips. The same run then took 3.5 s, once, on a busy host.
 
 **Cost.** By analysis, the last doubling can queue bytes for up to one round trip, once. Demands are still answered in order, so later names wait for those round trips too.
 
