@@ -22,6 +22,6 @@ a second move, a new host under the old address, a move before `upgrade finalize
 A member whose copy lacks the label shows that only at the node's first failure. After a crash of a labelled node and a rollback to 0.5.0, its restart does not replace the fence, since that release computes another hash.
 
 **Not detected.** [OPS-170](ops-170-unlabelled-edit.md), a wrong label, and a host that has both the address and the machine ID of its predecessor, as after a move of the system disk.
-The first start of this release takes the state files of 0.5.0 as proof of a first host, so it does not check a move before the upgrade.
+The first start of this release takes the state files of 0.5.0 as proof of a first host, unless the record [contradicts them](ops-210-former-host.md), so it does not check a move before the upgrade.
 
 **Tests.** `pytest --bug OPS-120`, `LocalHostTest`, and `NamesHostLabelOfIncarnationToItsFenceAndToItsSuccessor`.

@@ -480,7 +480,7 @@ void Runtime::run_engine_thread() {
     if (fencing::ProcessList* const processes = loop_.get_driver().get_processes();
         processes != nullptr && status.state == NodeState::left &&
         membership.get_self() != MemberId::none &&
-        find_host_fence(membership.get_record(), get_node(membership.get_self())) == nullptr) {
+        is_exempt_from_host_fence(membership.get_record(), get_node(membership.get_self()))) {
       static_cast<void>(processes->clear());
     }
   } catch (...) {

@@ -41,6 +41,17 @@ bool may_have_joined(const MembershipRecord& record, NodeId node) {
          });
 }
 
+bool needs_host_file(const MembershipRecord& record, const MembershipConfig& config) {
+  const HostFence* fence = find_host_fence(record, config.node);
+  return fence != nullptr && (fence->address_hash != hash_address(config.address) ||
+                              record.protocol_version >= kFirstHostLabelVersion);
+}
+
+bool is_exempt_from_host_fence(const MembershipRecord& record, NodeId node) {
+  const HostFence* fence = find_host_fence(record, node);
+  return fence == nullptr || get_incarnation_number(fence->member) == 0;
+}
+
 bool is_host_fence_pending(const MembershipRecord& record, NodeId node) {
   const HostFence* fence = find_host_fence(record, node);
   return fence != nullptr && fence->state == HostFenceState::pending;
@@ -60,10 +71,11 @@ void reset_host_fence(MembershipRecord& record, MemberId member, const Membershi
 }
 
 void update_host_fences(MembershipRecord& record, MemberId member, bool may_still_write) {
-  std::erase_if(record.host_fences,
-                [&](const HostFence& fence) { return fence.member == member && !may_still_write; });
   for (HostFence& fence : record.host_fences) {
-    if (fence.member == member) {
+    if (fence.member == member && !may_still_write) {
+      fence.member = make_member_id(get_node(member), 0);
+      fence.state = HostFenceState::fenced;
+    } else if (fence.member == member) {
       fence.state = HostFenceState::pending;
     } else if (fence.runner == member) {
       fence.runner = MemberId::none;

@@ -14,6 +14,8 @@ inline constexpr std::uint32_t kAgentTimeout = 256;
 inline constexpr std::uint32_t kAgentNotStarted = 257;
 inline constexpr std::uint32_t kAgentAbandoned = 258;
 inline constexpr std::uint32_t kAgentHostChanged = 259;
+// A node that supports this protocol version writes a host file, and records its host label.
+inline constexpr std::uint32_t kFirstHostLabelVersion = 9;
 
 // Asks the driver to run the fence agent of `node`: to unfence it if it is the local node, and
 // otherwise to fence it.
@@ -23,6 +25,9 @@ struct AgentRequest {
   // Of the incarnation to fence, or of the one whose fence the unfencing replaces, or 0.
   std::uint64_t address_hash = 0;
   bool may_have_joined = false;  // For an unfencing. See may_have_joined().
+  bool needs_host_file = false;  // For an unfencing. See needs_host_file().
+  // For the first attempt on an incarnation of a release that does not record its host label.
+  bool ignores_host_label = false;
 };
 
 // Reported once no process of the attempt can run any more.
@@ -42,14 +47,20 @@ std::uint64_t hash_address(std::string_view address, std::string_view host_label
 bool matches_address(std::uint64_t address_hash, std::string_view address);
 // Returns false only if `record` proves that no incarnation of `node` has existed.
 bool may_have_joined(const MembershipRecord& record, NodeId node);
+// Whether `record` shows that the newest incarnation of the node of `config` had another address or
+// a host label, or may be of a release with host files. Other files then prove no first host.
+bool needs_host_file(const MembershipRecord& record, const MembershipConfig& config);
 
-// Returns null if the newest incarnation of `node` had no fence agent, or left with no write lock.
+// Returns null if the newest incarnation of `node` had no fence agent. One that left with no write
+// lock leaves a `fenced` entry with incarnation number 0, or none if its release is before 0.6.0.
 template <typename Record>
 auto* find_host_fence(Record& record, NodeId node) {
   const auto fence = std::find_if(record.host_fences.begin(), record.host_fences.end(),
                                   [node](auto& entry) { return get_node(entry.member) == node; });
   return fence == record.host_fences.end() ? nullptr : &*fence;
 }
+// Whether the newest incarnation of `node` had no fence agent, or left with no write lock.
+bool is_exempt_from_host_fence(const MembershipRecord& record, NodeId node);
 // Whether the newest incarnation of `node` has departed, and its host is not fenced yet.
 bool is_host_fence_pending(const MembershipRecord& record, NodeId node);
 // The same for the incarnation `member`.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "membership/host_fencer.hpp"
 #include "membership/record_changes.hpp"
 #include "membership/testing/test_fixture.hpp"
 
@@ -205,6 +206,45 @@ TEST_P(HostFenceTest, NamesHostLabelOfIncarnationToItsFenceAndToItsSuccessor) {
   cluster_.kill_nodes(0x8);
   expect_members_within(0x7, 4s);
   EXPECT_EQ(last_request_.address_hash, hash_address(address, host_label_));
+}
+
+TEST_P(HostFenceTest, KeepsAddressOfIncarnationThatLeftWithNoWriteLock) {
+  EXPECT_FALSE(last_request_.needs_host_file);
+  EXPECT_FALSE(is_exempt_from_host_fence(cluster_.get_record(), 3));
+  cluster_.leave_nodes(0x8);
+  expect_stable_members(0x7, 0);
+  MembershipRecord record = cluster_.get_record();
+  EXPECT_TRUE(is_exempt_from_host_fence(record, 3));
+  MembershipConfig config = cluster_.make_config(3);
+  record.protocol_version = kFirstHostLabelVersion;
+  EXPECT_TRUE(needs_host_file(record, config));
+  record.protocol_version = kFirstHostLabelVersion - 1;
+  EXPECT_FALSE(needs_host_file(record, config));
+  config.address = "other-host:7400";
+  EXPECT_TRUE(needs_host_file(record, config));
+}
+
+TEST_P(HostFenceTest, IgnoresHostLabelOnlyInFirstAttemptOnOldRelease) {
+  for (const std::uint32_t version : {kFirstHostLabelVersion - 1, kFirstHostLabelVersion}) {
+    for (const std::uint32_t attempt_count : {1U, 2U}) {
+      const MembershipConfig config = cluster_.make_config(0);
+      std::vector<AgentRequest> requests;
+      HostFencer fencer(config, requests);
+      MembershipRecord record = cluster_.get_record();
+      for (MemberEntry& member : record.members) {
+        member.protocol_range.maximum = version;
+      }
+      const MemberId self = record.find_member(0)->id;
+      fencer.install_record({}, record, self);
+      evict_node(record, 3, {});
+      find_host_fence(record, 3)->runner = self;
+      find_host_fence(record, 3)->attempt_count = attempt_count;
+      fencer.install_record({}, record, self);
+      ASSERT_EQ(requests.size(), 1);
+      EXPECT_EQ(requests[0].ignores_host_label,
+                version < kFirstHostLabelVersion && attempt_count == 1);
+    }
+  }
 }
 
 TEST_P(HostFenceTest, KeepsInvariantsUnderRandomFaults) {

@@ -9,9 +9,18 @@ void HostFencer::install_record(MonotonicTime now, const MembershipRecord& recor
   for (const HostFence& fence : record.host_fences) {
     const NodeId node = get_node(fence.member);
     Attempt& attempt = attempts_[node];
+    if (const MemberEntry* member = record.find_member(node);
+        member != nullptr && member->protocol_range.maximum < kFirstHostLabelVersion) {
+      old_release_members_[node] = member->id;
+    }
     if (fence.runner == self) {
       if (!std::exchange(attempt.is_started, true)) {
-        requests_.push_back({node, attempt.deadline, fence.address_hash});
+        // A later attempt may follow the replacement of the host, whose label it must not accept.
+        requests_.push_back({.node = node,
+                             .deadline = attempt.deadline,
+                             .address_hash = fence.address_hash,
+                             .ignores_host_label = fence.attempt_count == 1 &&
+                                                   old_release_members_[node] == fence.member});
       }
     } else if (fence.state != HostFenceState::pending || fence.runner != MemberId::none) {
       attempt = {};

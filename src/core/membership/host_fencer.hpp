@@ -41,6 +41,8 @@ class HostFencer {
   const MembershipConfig& config_;
   std::vector<AgentRequest>& requests_;
   std::map<NodeId, Attempt> attempts_;
+  // The newest incarnation of each node that this member has seen with a release before 0.6.0.
+  std::map<NodeId, MemberId> old_release_members_;
 };
 
 }  // namespace interlock

@@ -32,7 +32,8 @@ std::optional<std::string> UnfencePolicy::find_wait_reason(MonotonicTime now,
         {.node = config_.node,
          .deadline = now + unfence_wait_,
          .address_hash = fence.state == HostFenceState::fenced ? 0 : fence.address_hash,
-         .may_have_joined = may_have_joined(record, config_.node)});
+         .may_have_joined = may_have_joined(record, config_.node),
+         .needs_host_file = needs_host_file(record, config_)});
   }
   return last_result_.error.empty() ? "waiting for the fence agent to unfence this host"
                                     : last_result_.error;

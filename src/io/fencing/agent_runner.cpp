@@ -89,7 +89,8 @@ AgentResult AgentRunner::run_request(const AgentRequest& request) try {
 }
 
 AgentResult AgentRunner::fence_host(const AgentRequest& request) {
-  const auto invocation = selector_.select_agent(request.node, request.address_hash);
+  const auto invocation =
+      selector_.select_agent(request.node, request.address_hash, request.ignores_host_label);
   if (!invocation) {
     return make_failure(request.node, describe_agent(*config_.find_node(request.node)),
                         kAgentHostChanged);
@@ -135,7 +136,8 @@ AgentResult AgentRunner::verify_host_label(const AgentRequest& request,
                                            const std::string& label) const {
   const NodeConfig& node = *config_.find_node(local_node_);
   const LocalHost& host = host_.value();
-  if (!node.fence_options_file.empty() && !host.accepts_label(label, request.may_have_joined)) {
+  if (!node.fence_options_file.empty() &&
+      !host.accepts_label(label, request.may_have_joined, request.needs_host_file)) {
     return {local_node_, kAgentHostChanged,
             fmt::format("node {} may have run on another host, which {} may still select. On "
                         "every host, make that file select this host, and in the same edit give "

@@ -60,8 +60,8 @@ AgentSelector::AgentSelector(const ClusterConfig& config) : config_(config) {
   }
 }
 
-std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
-                                                           std::uint64_t address_hash) {
+std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node, std::uint64_t address_hash,
+                                                           bool ignores_host_label) {
   Selection& selection = selections_.at(node);
   if (std::exchange(selection.address_hash, address_hash) != address_hash) {
     selection.invocation.reset();
@@ -74,7 +74,7 @@ std::optional<AgentInvocation> AgentSelector::select_agent(NodeId node,
       invocation = std::move(current);
     }
   }
-  if (invocation && invocation->address_hash == address_hash) {
+  if (invocation && (ignores_host_label || invocation->address_hash == address_hash)) {
     selection.invocation = std::move(invocation);
   }
   return selection.invocation;

@@ -30,8 +30,10 @@ class AgentSelector {
   // Reads the options only if the file shows that `node` has an agent and `address_hash`.
   // Otherwise returns those of an earlier call for that address, or those that have not changed
   // since a selector of this process last read them at its construction, or nothing. Throws as
-  // load_agent_options(). The result always has the host label of `address_hash`.
-  std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash);
+  // load_agent_options(). The result has the host label of `address_hash`, unless this call or
+  // the one that has read it has set `ignores_host_label`.
+  std::optional<AgentInvocation> select_agent(NodeId node, std::uint64_t address_hash,
+                                              bool ignores_host_label);
   // The fence of `node` has succeeded, so its next one may be of another host.
   void forget_selection(NodeId node) { selections_.at(node) = {}; }
 

@@ -43,13 +43,18 @@ LocalHost::LocalHost(const std::string& cluster_id, const NodeConfig& node,
     return;
   }
   const bool has_run_here = std::ranges::any_of(
-      std::array{".processes", ".state", ".revision"},
+      std::array{".processes", ".state", ".stamps", ".revision"},
       [&](const char* suffix) { return exists(get_companion_file(node.pid_file, suffix)); });
-  store_content(has_run_here ? format_content("") : "");
+  store_content(has_run_here ? format_unverified_content() : "");
 }
 
-bool LocalHost::accepts_label(std::string_view label, bool may_have_joined) const {
-  return label.empty() ? !may_have_joined || content_ == format_content("") : label == id_;
+bool LocalHost::accepts_label(std::string_view label, bool may_have_joined,
+                              bool needs_host_file) const {
+  if (!label.empty()) {
+    return label == id_;
+  }
+  return !may_have_joined || content_ == format_content("") ||
+         (!needs_host_file && content_ == format_unverified_content());
 }
 
 std::optional<std::string> LocalHost::find_stored_label() const {
@@ -58,7 +63,7 @@ std::optional<std::string> LocalHost::find_stored_label() const {
       return label;
     }
   }
-  return std::nullopt;
+  return content_ == format_unverified_content() ? std::optional(std::string()) : std::nullopt;
 }
 
 void LocalHost::store_label(std::string_view label) {
@@ -70,6 +75,10 @@ void LocalHost::store_label(std::string_view label) {
 std::string LocalHost::format_content(std::string_view label) const {
   return fmt::format("interlock-host-1 {} {} {}\n", cluster_id_, id_,
                      label.empty() ? "first" : "labelled");
+}
+
+std::string LocalHost::format_unverified_content() const {
+  return fmt::format("interlock-host-1 {} {} unverified\n", cluster_id_, id_);
 }
 
 void LocalHost::store_content(std::string content) {

@@ -21,15 +21,18 @@ class LocalHost {
 
   // The host of the node's address, a slash, and the machine ID.
   const std::string& get_id() const { return id_; }
-  // `label` is empty for options without one.
-  bool accepts_label(std::string_view label, bool may_have_joined) const;
-  // Returns the last argument of store_label() on this host.
+  // `label` is empty for options without one. The node's other files stand for a host file,
+  // unless `needs_host_file` is set.
+  bool accepts_label(std::string_view label, bool may_have_joined,
+                     bool needs_host_file = false) const;
+  // Returns the last argument of store_label() on this host, or no label for an unverified host.
   std::optional<std::string> find_stored_label() const;
   // Requires accepts_label().
   void store_label(std::string_view label);
 
  private:
   std::string format_content(std::string_view label) const;
+  std::string format_unverified_content() const;
   void store_content(std::string content);
 
   const std::string cluster_id_;

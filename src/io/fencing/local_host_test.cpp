@@ -57,6 +57,16 @@ TEST_F(LocalHostTest, TakesOtherFilesForEvidenceOnlyIfTheyPrecedeHostFile) {
   EXPECT_TRUE(open_host("db2", "a").accepts_label("", true));
 }
 
+TEST_F(LocalHostTest, OtherFilesAreNoEvidenceIfRecordNeedsHostFile) {
+  std::ofstream(directory_ / "node-2.state") << "";
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_FALSE(open_host("db2", "a").accepts_label("", true, /*needs_host_file=*/true));
+    EXPECT_TRUE(open_host("db2", "a").accepts_label("", true, /*needs_host_file=*/false));
+  }
+  open_host("db2", "a").store_label("");
+  EXPECT_TRUE(open_host("db2", "a").accepts_label("", true, /*needs_host_file=*/true));
+}
+
 TEST(HostLabelTest, IsValueOfLastLabelComment) {
   EXPECT_EQ(find_host_label("ip=bmc\n# host=db2\ninterlock_host=db2/a"), "");
   EXPECT_EQ(find_host_label(format_host_label("db2/a")), "db2/a");

@@ -21,8 +21,8 @@ int run_confirmation(const RecordChangeOptions& options, const ClusterConfig& co
   if (!record.is_ok()) {
     return report_status(record.get_status());
   }
-  if (const HostFence* fence = find_host_fence(*record, node);
-      fence == nullptr || fence->state != HostFenceState::fenced) {
+  if (is_exempt_from_host_fence(*record, node) ||
+      find_host_fence(*record, node)->state != HostFenceState::fenced) {
     return report_status(
         {StatusCode::conflict, fmt::format("node {} does not await a fence agent", node)});
   }
