@@ -262,6 +262,17 @@ def test_lock_log_is_discarded_only_without_a_running_member():
         assert list_global_ids(cluster.connect(0)) == ["second"]
 
 
+@pytest.mark.bug("DISK-217")
+def test_discard_of_lock_log_names_remaining_keep_outs():
+    with start_voter_cluster(1) as cluster:
+        assert cluster.stop_node(0) == 0
+        arguments = ("accept-image", "--discard-lock-log", "--config", cluster.config_file)
+        result = run_interlock(*arguments)
+        assert result.returncode == 0 and "interlock admit" not in result.stdout, result
+        cluster.run_operator("evict", 0, "--keep-out")
+        assert "Nodes [0] stay out until `interlock admit`" in run_interlock(*arguments).stdout
+
+
 def test_reset_refuses_settings_that_are_older_than_a_stamp():
     with start_voter_cluster(2) as cluster:
         assert cluster.stop_node(0) == 0

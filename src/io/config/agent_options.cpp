@@ -21,6 +21,10 @@ std::string load_agent_options(const NodeConfig& node) {
                                node.fence_agent)
             .get_message());
   }
+  return read_options_file(node);
+}
+
+std::string read_options_file(const NodeConfig& node) {
   if (node.fence_options_file.empty()) {
     return {};
   }

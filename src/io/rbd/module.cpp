@@ -1,6 +1,7 @@
 // The entry point of interlock-rbd.so, and the operations of the commands.
 #include <fmt/core.h>
 
+#include "base/classic_stream.hpp"
 #include "base/text.hpp"
 #include "persistent/log_format.hpp"
 #include "rbd/rbd_image.hpp"
@@ -31,6 +32,25 @@ std::vector<std::string> list_images(const CephConnection& connection) {
   }
   rbd_image_spec_list_cleanup(images.data(), image_count);
   return names;
+}
+
+using ImageHandle = std::unique_ptr<void, decltype(&rbd_close)>;
+
+// Opens the first existing image that the image ID object lists. That object has the ID of the
+// image that a member has last used, preceded by those of newer images which no member has used
+// yet.
+ImageHandle open_replaced_image(const CephConnection& connection, const DiskConfig& config) {
+  auto ids = make_classic_stream(connection.read_object(get_image_id_object_name(config)));
+  for (std::string id; ids >> id;) {
+    rbd_image_t image = nullptr;
+    if (const int result =
+            rbd_open_by_id_read_only(connection.get_pool(), id.c_str(), &image, nullptr);
+        result != -ENOENT) {
+      require_success(result, "open the replaced image");
+      return {image, rbd_close};
+    }
+  }
+  return {nullptr, rbd_close};
 }
 
 class RbdModule final : public Module {
@@ -67,7 +87,9 @@ class RbdModule final : public Module {
       image.write_bytes(shared_storage::Area::stamps, 0,
                         std::string(shared_storage::kStampAreaSize, '\0'));
       fill_areas(image);
-      connection.write_object(get_image_id_object_name(config.disk), image_id);
+      const std::string id_object_name = get_image_id_object_name(config.disk);
+      connection.write_object(
+          id_object_name, fmt::format("{} {}", image_id, connection.read_object(id_object_name)));
     } catch (const std::exception&) {
       rbd_remove(connection.get_pool(), partial_name.c_str());
       throw;
@@ -92,18 +114,12 @@ class RbdModule final : public Module {
 
   std::string read_replaced_stamps(const ClusterConfig& config) override {
     const CephConnection connection(config.disk);
-    const std::string id = connection.read_object(get_image_id_object_name(config.disk));
-    rbd_image_t image = nullptr;
-    const int result =
-        id.empty() ? -ENOENT
-                   : rbd_open_by_id_read_only(connection.get_pool(), id.c_str(), &image, nullptr);
-    if (result == -ENOENT) {
+    const ImageHandle image = open_replaced_image(connection, config.disk);
+    if (!image) {
       return {};
     }
-    require_success(result, "open the replaced image");
-    const std::unique_ptr<void, decltype(&rbd_close)> owner(image, rbd_close);
     std::string stamps(shared_storage::kStampAreaSize, '\0');
-    const ssize_t size = rbd_read(image, kStampAreaOffset, stamps.size(), stamps.data());
+    const ssize_t size = rbd_read(image.get(), kStampAreaOffset, stamps.size(), stamps.data());
     return std::cmp_equal(size, stamps.size()) ? stamps : "";  // It may be damaged in any way.
   }
 

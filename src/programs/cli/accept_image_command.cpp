@@ -30,7 +30,7 @@ struct AcceptanceOptions {
   std::filesystem::path config_file;
   bool should_format = false;
   bool should_discard_log = false;
-  bool accepts_lost_settings = false;
+  SettingsSource settings_source = SettingsSource::unspecified;
   std::optional<std::string> backup_file;
   std::optional<FencingToken> highest_token;
 };
@@ -101,7 +101,7 @@ Status restore_image(const disk::ImageOptions& image, const std::string& backup_
 Status restore_rbd_image(const ClusterConfig& config, const AcceptanceOptions& options) {
   const Result<bool> is_verified =
       restore_rbd_backup(config, *options.backup_file, options.highest_token,
-                         options.should_discard_log, options.accepts_lost_settings);
+                         options.should_discard_log, options.settings_source);
   INTERLOCK_RETURN_IF_ERROR(is_verified.get_status());
   fmt::print(
       "{}{}The RBD image {} has the backup's data, and every earlier incarnation is fenced.\n",
@@ -134,7 +134,7 @@ Status run_acceptance(const AcceptanceOptions& options) {
   const auto edit_metadata = [&](const disk::PreviousImage& previous,
                                  disk::ImageMetadata& metadata) -> Status {
     INTERLOCK_RETURN_IF_ERROR(end_incarnations(*config, *survey, options.highest_token, previous,
-                                               metadata, options.accepts_lost_settings));
+                                               metadata, options.settings_source));
     INTERLOCK_RETURN_IF_ERROR(provide_owned_file(image.state_file, owner));
     return options.backup_file ? Status() : set_owner(canonical(image.file), owner);
   };
@@ -177,8 +177,15 @@ CommandRunner define_accept_image_command(CLI::App& command) {
 CommandRunner define_restore_command(CLI::App& command) {
   auto options = std::make_shared<AcceptanceOptions>();
   add_acceptance_options(command, *options);
-  command.add_flag("--accept-lost-settings", options->accepts_lost_settings,
-                   "Keep the backup's lockspaces if those of the replaced image may not be newer");
+  CLI::Option* const backup_flag = command.add_flag_callback(
+      "--accept-lost-settings", [options] { options->settings_source = SettingsSource::backup; },
+      "Keep the backup's lockspaces if those of the replaced image may not be newer");
+  command
+      .add_flag_callback(
+          "--take-replaced-settings",
+          [options] { options->settings_source = SettingsSource::replaced_image; },
+          "Take the replaced image's lockspaces even if it may stem from a restore test")
+      ->excludes(backup_flag);
   command
       .add_option("file,--input", options->backup_file.emplace(),
                   "A file that `interlock backup` wrote, or - for the standard input")

@@ -122,7 +122,7 @@ MemberId merge_departure(MembershipRecord& record, const Departure& departure) {
 
 // If this host lacks the options of a node that has a host label, its fence needs a confirmation.
 std::uint64_t hash_configured_host(const NodeConfig& node) try {
-  return hash_address(format_address(node.address), find_host_label(load_agent_options(node)));
+  return hash_address(format_address(node.address), find_host_label(read_options_file(node)));
 } catch (const std::exception&) {
   return hash_address(format_address(node.address));
 }
@@ -149,15 +149,19 @@ void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest
         std::max({departure.lease_period, config.timing.lease_period, newest.timing.lease_period});
   }
   if (is_unrecorded && !config.find_node(node)->fence_agent.empty()) {
-    fence =
-        fence.value_or(HostFence{.address_hash = hash_configured_host(*config.find_node(node))});
+    fence = fence.value_or(HostFence{.state = HostFenceState::fenced});
+    if (fence->state ==
+        HostFenceState::fenced) {  // Only an unrecorded incarnation can still write.
+      fence->address_hash = hash_configured_host(*config.find_node(node));
+    }
     fence->state = HostFenceState::pending;
   }
   // Keeps the evidence that the node has joined, which the events of `record` may lack.
   if (const NodeConfig* entry = config.find_node(node);
       !fence && entry != nullptr && !entry->fence_agent.empty() &&
       (may_have_joined(newest, node) || may_have_joined(record, node))) {
-    fence = HostFence{.state = HostFenceState::fenced};
+    fence =
+        HostFence{.address_hash = hash_configured_host(*entry), .state = HostFenceState::fenced};
   }
   const MemberId member =
       departure.needs_recovery ? merge_departure(record, departure) : unused_member;
@@ -171,7 +175,14 @@ void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest
 
 }  // namespace
 
-Status verify_same_settings(const MembershipRecord& replaced, const MembershipRecord& record) {
+Status select_settings(const MembershipRecord& replaced, SettingsSource source,
+                       MembershipRecord& record) {
+  if (source == SettingsSource::replaced_image) {
+    carry_over_settings(replaced, record);
+  }
+  if (source != SettingsSource::unspecified) {
+    return {};
+  }
   MembershipRecord merged = record;
   carry_over_settings(replaced, merged);
   if (merged.protocol_version == record.protocol_version &&
@@ -180,15 +191,15 @@ Status verify_same_settings(const MembershipRecord& replaced, const MembershipRe
   }
   return {StatusCode::invalid_argument,
           "the replaced image has other lockspace settings or a higher protocol version than the "
-          "backup, and may stem from a restore test, so either may be the cluster's. Repeat the "
-          "command while a node that has used the current ones runs, or add --accept-lost-settings "
-          "to keep those of the backup"};
+          "backup, and may stem from a restore test, so either may be the cluster's. Add "
+          "--take-replaced-settings if the cluster has last used that image, or "
+          "--accept-lost-settings to keep those of the backup"};
 }
 
 Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& survey,
                         std::optional<FencingToken> highest_token,
                         const disk::PreviousImage& previous, disk::ImageMetadata& metadata,
-                        bool accepts_lost_settings) try {
+                        SettingsSource settings_source) try {
   MembershipRecord record = decode_image_record(config, metadata.record);
   MembershipRecord newest = select_newest_record(config, survey, previous.metadata, metadata);
   const NodeMask unrecorded_nodes =
@@ -241,8 +252,7 @@ Status end_incarnations(const ClusterConfig& config, const AcceptanceSurvey& sur
     carry_over_settings(newest, record);
   } else {
     carry_over_settings(survey.newest_record.record, record);
-    INTERLOCK_RETURN_IF_ERROR(accepts_lost_settings ? Status()
-                                                    : verify_same_settings(newest, record));
+    INTERLOCK_RETURN_IF_ERROR(select_settings(newest, settings_source, record));
   }
   validate_record(record);
   metadata.fences.assign(kMaxNodeCount, record.epoch);

@@ -77,7 +77,10 @@ Status discard_log_beside_voters(const ClusterConfig& config) {
   INTERLOCK_RETURN_IF_ERROR(backends::verify_freshness(config, kLogDiscardTimeout));
   NodeMask added_nodes = 0;
   const Result<MembershipRecord> record = exclude_all_nodes(config, voters, added_nodes);
-  INTERLOCK_RETURN_IF_ERROR(record.get_status());
+  if (!record.is_ok()) {  // A swap that has failed may still take effect.
+    return added_nodes == 0 ? record.get_status()
+                            : describe_keep_outs(record.get_status(), added_nodes);
+  }
   backends::OperatorStorage storage(config, kLogDiscardTimeout);
   Status fence_status = fence_log_writers(config, *record, voters, storage);
   if (fence_status.is_ok()) {
@@ -103,6 +106,10 @@ Status discard_log_beside_voters(const ClusterConfig& config) {
     return {StatusCode::conflict,
             "a node has joined while the lock log was discarded, and is evicted. Its persistent "
             "locks are lost. Stop every node, and repeat the command"};
+  }
+  if (fence_status.is_ok() && result->excluded_nodes != 0) {  // An earlier run may have added them.
+    fmt::print("Nodes {} stay out until `interlock admit`.\n",
+               format_node_list(result->excluded_nodes));
   }
   return fence_status;
 }

@@ -9,10 +9,8 @@
 #include "backends/storage_settings.hpp"
 #include "base/status_macros.hpp"
 #include "base/text.hpp"
-#include "cli/accepted_record.hpp"
 #include "disk/image_backup.hpp"
 #include "disk/log_verification.hpp"
-#include "membership/lockspace_changes.hpp"
 #include "posix/files.hpp"
 #include "posix/system_call.hpp"
 #include "protocol/codec.hpp"
@@ -228,7 +226,7 @@ std::string read_replaced_stamps(const ClusterConfig& config, bool has_node_reco
 // Edits `metadata`, which is that of a backup. The replaced image may have newer settings and
 // epochs than each running node.
 void build_founding_record(const ClusterConfig& config, const VoterResetSurvey& survey,
-                           bool accepts_lost_settings, disk::ImageMetadata& metadata) {
+                           SettingsSource settings_source, disk::ImageMetadata& metadata) {
   const admin::StoredRecord& node_record = survey.nodes.newest_record;
   const arbiter::RecordPosition node_position{node_record.record.epoch, node_record.revision};
   const std::string stamps = read_replaced_stamps(config, node_record.revision != 0);
@@ -251,14 +249,14 @@ void build_founding_record(const ClusterConfig& config, const VoterResetSurvey& 
                                     .lockspaces = {settings->lockspaces}};
     MembershipRecord record = decode_record(metadata.record.bytes);
     // The skipped epochs are those of a restore or a reset, which may have been a test.
-    if (settings->position.epoch - known_position.epoch >= kUnrecordedUpdateCount) {
-      throw_if_error(accepts_lost_settings ? Status() : verify_same_settings(replaced, record));
-      has_newer_settings = false;
-    } else {
-      carry_over_settings(replaced, record);
-      validate_record(record);
-      metadata.record.bytes = encode_record(record);
-    }
+    const SettingsSource source =
+        settings->position.epoch - known_position.epoch >= kUnrecordedUpdateCount
+            ? settings_source
+            : SettingsSource::replaced_image;
+    throw_if_error(select_settings(replaced, source, record));
+    validate_record(record);
+    metadata.record.bytes = encode_record(record);
+    has_newer_settings = source == SettingsSource::replaced_image;
   }
   if ((!settings && node_record.revision == 0) ||
       std::max(node_position, settings ? settings->position : node_position) <
@@ -341,7 +339,7 @@ Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
 Result<bool> restore_rbd_backup(const ClusterConfig& config,
                                 const std::filesystem::path& backup_file,
                                 std::optional<FencingToken> highest_token, bool should_discard_log,
-                                bool accepts_lost_settings) try {
+                                SettingsSource settings_source) try {
   const Result<VoterResetSurvey> survey = survey_before_voter_reset(config, highest_token);
   const std::optional<RestoreState> interrupted = find_interrupted_restore(config, highest_token);
   INTERLOCK_RETURN_IF_ERROR(interrupted ? Status() : survey.get_status());
@@ -356,7 +354,7 @@ Result<bool> restore_rbd_backup(const ClusterConfig& config,
     disk::ImageMetadata metadata = image.get_metadata();
     const std::string backup_metadata = disk::encode_metadata(metadata);
     if (!interrupted) {
-      build_founding_record(config, *survey, accepts_lost_settings, metadata);
+      build_founding_record(config, *survey, settings_source, metadata);
       rbd::load_module().store_restore_state(
           config, encode(RestoreState{backup_metadata, disk::encode_metadata(metadata)}));
     } else if (interrupted->backup_metadata == backup_metadata) {

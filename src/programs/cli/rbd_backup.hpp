@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "cli/accepted_record.hpp"
 #include "config/cluster_config.hpp"
 
 namespace interlock::cli {
@@ -16,6 +17,6 @@ Result<std::uint64_t> create_rbd_backup(const ClusterConfig& config,
 Result<bool> restore_rbd_backup(const ClusterConfig& config,
                                 const std::filesystem::path& backup_file,
                                 std::optional<FencingToken> highest_token, bool should_discard_log,
-                                bool accepts_lost_settings);
+                                SettingsSource settings_source);
 
 }  // namespace interlock::cli
