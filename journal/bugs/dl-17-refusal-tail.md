@@ -48,4 +48,4 @@ beside their arrivals, and the period cannot begin before 1 s.
 **Tests.** That test with its original limit, and `PrefersMuchShorterChainToFewestLocks`.
 
 **The test's seed then met the remainder.** The probes of DL-141's fix changed its schedule, and it had 25 late refusals. With those probes 6 of 96 seeds miss the limit, and without them 5, so they did not make it worse.
-That one assertion now runs on six seeds, of which two may miss it: `RefusalsOnZipfRowsEndWithinTwoSecondsInMostSeeds`.
+That assertion is now the expected failure of the remainder. A new test guards the fix with six seeds, of which two may miss the limit: `RefusalsOnZipfRowsEndWithinTwoSecondsInMostSeeds`.

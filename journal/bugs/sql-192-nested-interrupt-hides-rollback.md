@@ -11,6 +11,6 @@ It also took a virtual table's blob handle for a statement that is not transacti
 **Fix.** `may_interrupt_statement` is false while a nested write in a transaction is possible. The VFS then refuses that write with `SQLITE_ABORT`, and the commit fails. A statement without text is ignored.
 
 **What remains of SQL-190** is a permanent limit. With the program's own trace callback, a write that awaits its reset after `SQLITE_BUSY` in an open transaction looks exactly like the outer statement of a nested one, or like a nested write.
-Until that reset, a statement that needs only the schema or the header reads the transaction's snapshot.
+Until that reset, a statement that needs only the schema or the header may read the transaction's snapshot. That is by reading: one attempt to show it got an error instead.
 
 **Tests.** `nested_interrupt_hides_rollback.py` and `trace_callback_interrupts_rollback.py` in `tests/regression/sqlite`.

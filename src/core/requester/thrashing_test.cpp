@@ -1,5 +1,6 @@
 // Lock thrashing on real engines: sessions lock three rows in random order.
 #include "requester/testing/session_application.hpp"
+#include "simulator/tests/known_issues.hpp"
 
 namespace interlock::simulator {
 namespace {
@@ -164,8 +165,12 @@ TEST_F(ThrashingRecoveryTest, RecoversWithZipfRowsAndDoesNotRelapse) {
   start_load();
   application_.hold_locks({"row/0"}, 4s);
   application_.run_for(2s);
+  const int early_retryable_count = rows_.retryable_count;
   EXPECT_GT(application_.measure_commit_rate(rows_, 0s), 0.9 * kOfferedRate);
   const int retryable_count = rows_.retryable_count;
+  const int late_count = retryable_count - early_retryable_count;
+  expect_bug_only_if_listed("DL-17, in part", late_count > 0.001 * kOfferedRate,
+                            fmt::format("late_count={}", late_count));
   EXPECT_LE(retryable_count, kSessionCount / 8);
   for (int second = 3; second < 13; ++second) {
     EXPECT_GT(application_.measure_commit_rate(rows_, 0s), 0.9 * kOfferedRate);
