@@ -150,8 +150,7 @@ void carry_over_node(const ClusterConfig& config, const MembershipRecord& newest
   }
   if (is_unrecorded && !config.find_node(node)->fence_agent.empty()) {
     fence = fence.value_or(HostFence{.state = HostFenceState::fenced});
-    if (fence->state ==
-        HostFenceState::fenced) {  // Only an unrecorded incarnation can still write.
+    if (fence->address_hash == 0) {  // The node may have rejoined on a recorded host.
       fence->address_hash = hash_configured_host(*config.find_node(node));
     }
     fence->state = HostFenceState::pending;
